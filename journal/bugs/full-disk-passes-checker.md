@@ -6,7 +6,7 @@
 
 **Cause.** Only a checker's failure was [doubted](../machines-trouble.md).
 
-**Fix.** A pass with under 4 MiB free, beside the run or in the temporary folder, is the machine's failure, [in any command](checker-room-misjudged.md). A disk that is full only while the checker runs is [still unseen](sick-machine-checker-believed.md).
+**Fix.** A pass with under 4 MiB free, beside the run or in the temporary folder, is the machine's failure, [in any command](checker-room-misjudged.md). A disk that is full only while the checker runs was [seen later](checker-short-of-inodes.md).
 
 **Test.** `a_checker_whose_tools_meet_a_full_disk_passes_no_seed` in `tests/tests/machines_trouble.rs`.
 

@@ -114,3 +114,62 @@ checks: [{{ run: diff -r {options} db0/data db1/data }}]"
     Bench::default().run(&scenario(""), "run", "").expect(1).says("myid");
     Bench::default().run(&scenario("-x myid"), "run", "").expect(0);
 }
+
+/// A host runs `guest` beside its bind of the project, `app`, and then `script` judges it.
+fn beside_project(guest: &str, script: &str) -> String {
+    format!(
+        "general: {{ stop_time: 1s }}
+hosts: {{ db: {{ files: {{ app: {{ bind: . }} }}, processes: [{{ path: sh, args: [-c, '{guest}'] }}] }} }}
+checks: [{{ run: [sh, -c, '{script}'] }}]"
+    )
+}
+
+#[test]
+fn a_checker_sees_what_it_does_not_name_in_a_bind_of_the_project() {
+    for script in [
+        "! grep -rx corrupt db",
+        "cd db/app && ! grep -rx corrupt data",
+        "! grep -x corrupt db/*/*/$(echo regdel | rev)",
+        "! grep -x corrupt db/$(echo knil/ppa | rev)",
+    ] {
+        for (ledger, guest, status) in [
+            ("corrupt", "true", 1),
+            ("corrupt", "ls app app/data > app/data/new", 1),
+            ("corrupt", "rm app/data/ledger", 0),
+            ("sound", "true", 0),
+        ] {
+            let bench = Bench::default();
+            bench.write("data/ledger", ledger);
+            std::os::unix::fs::symlink("data/ledger", bench.path("link")).unwrap();
+            bench.run(&beside_project(guest, script), "run", "").expect(status);
+            bench.tidelock("replay run --allow-checkers").expect(0);
+        }
+    }
+}
+
+#[test]
+fn what_a_checker_has_found_in_the_project_travels_with_a_sweep() {
+    let bench = Bench::default();
+    bench.write("project/s.yaml", beside_project("true", "cd db/app && ! grep -rx corrupt data"));
+    bench.write("project/data/deep/ledger", "corrupt");
+    bench.write("project/secret", "no checker opens this");
+    bench.tidelock("sweep project/s.yaml --store store --seeds 1").expect(1).says("1 failed");
+    assert!(!bench.store("store").input("no checker opens this").exists());
+    assert!(bench.store("store").input("corrupt").exists());
+    std::fs::remove_dir_all(bench.path("project")).unwrap();
+    bench.tidelock("sweep --store store --seeds 1..3 --allow-checkers").expect(1).says("3 failed");
+}
+
+#[test]
+fn a_checker_that_wants_more_of_the_project_gets_it_or_is_undecided() {
+    let bench = Bench::default();
+    (0..1100).for_each(|number| bench.write(&format!("crowd/{number}"), ""));
+    bench.write("data/deep/ledger", "corrupt");
+    let scenario = beside_project("true", "! grep -rx corrupt db");
+    bench.run(&scenario, "many", "").expect(1).says("deep/ledger:corrupt");
+    bench.write("data/deep/ledger", "sound");
+    bench.run(&scenario, "sound", "").expect(0);
+    std::fs::File::create(bench.path("huge")).unwrap().set_len(65 << 20).unwrap();
+    bench.run(&scenario, "undecided", "").expect(1).says("could not be shown all of");
+    bench.run(&beside_project("true", "test -d db/app"), "modest", "").expect(0);
+}

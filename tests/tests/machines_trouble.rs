@@ -287,3 +287,27 @@ fn a_relative_temporary_folder_passes_no_wrong_run() {
     let hook = "! sort -S 64k host/*.stdout | uniq -d | grep .";
     contained(&bench, "export TMPDIR=tmp; mkdir tmp", hook, "run s.yaml --out run").expect(1);
 }
+
+#[test]
+fn a_checker_that_is_short_of_inodes_passes_no_wrong_run() {
+    let bench = hooked_bench("sh", "/scenario/app");
+    bench.write("app", "seq 100000; echo 7");
+    let hook = "! sort -S 64k host/*.stdout | uniq -d | grep .";
+    let mount = "mkdir -p .tidelock-few && mount -t tmpfs -o nr_inodes";
+    let before = format!("export TMPDIR=$PWD/.tidelock-few; {mount}=3 none $TMPDIR");
+    contained(&bench, &before, hook, "run s.yaml --out run").expect(1);
+    let before = format!("export TMPDIR=$PWD/.tidelock-few; {mount}=100 none $TMPDIR");
+    contained(&bench, &before, hook, "run s.yaml --out .tidelock-few/run")
+        .expect(4)
+        .says("nearly full");
+}
+
+#[test]
+fn a_disk_that_is_full_only_while_the_checker_runs_gives_no_verdict() {
+    let bench = hooked_bench("true", "");
+    let before = "mkdir -p runs && mount -t tmpfs -o size=16m none runs";
+    for answer in ["true", "false"] {
+        let hook = format!("cat /dev/zero > sorted; sleep 1; rm sorted; {answer}");
+        contained(&bench, before, &hook, "run s.yaml --out runs/run").expect(4).says("nearly full");
+    }
+}

@@ -258,7 +258,7 @@ impl Run<'_> {
         let Simulator { inputs, watch, .. } = self.simulator;
         let (watch, patterns) = (&mut || watch(summary.end), Default::default());
         let evidence =
-            &mut Evidence { scenario, resolved, draft, inputs, catalogs, patterns, watch };
+            &mut Evidence { scenario, resolved, draft, inputs, source, catalogs, patterns, watch };
         let control = &mut |control: Control<'_>| self.simulator.control(control);
         let write_out = || strikes::written_out(scenario, resolved, draft, source);
         let sound_disk = SoundDisk::new(&draft.hosts, &write_out, control);

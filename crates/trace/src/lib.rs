@@ -32,4 +32,6 @@ pub use settings::Settings;
 pub use summary::{Counted, HostSummary};
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
-pub use write::{Detail, Draft, Durability, LeftOut, Publication, UnreadFile, Writer, commit};
+pub use write::{
+    Detail, Draft, Durability, LeftOut, PartialFolder, Publication, UnreadFile, Writer, commit,
+};

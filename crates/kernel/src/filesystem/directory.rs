@@ -142,6 +142,12 @@ impl Dentry {
         dir.borrow().entries.values().filter_map(|entry| entry.dentry.clone()).collect()
     }
 
+    /// The names for which the origin is no longer asked: those of its loaded entries, and those that were removed.
+    pub(super) fn settled_names(&self) -> Vec<Box<[u8]>> {
+        let Body::Dir(dir) = &self.body else { return Vec::new() };
+        dir.borrow().entries.keys().cloned().collect()
+    }
+
     /// All entries but `.` and `..`, by name.
     pub(super) fn list(&self, kernel: &Kernel) -> Result<Vec<Listed>> {
         let listed = |(name, kind): (Box<[u8]>, u32)| Listed {

@@ -60,14 +60,22 @@ fn load_checked_paths(kernel: &mut Kernel, bind: &Dentry) {
     }
 }
 
-/// An input is only named, so it joins the run only if the checker opens it.
+/// An input is only named, so it joins the run only if the checker opens it. That goes for a folder of the project
+/// too, which is recorded again for each name that the checker must not take from there.
 pub(super) fn record(kernel: &mut Kernel, dentry: &Dentry, path: &[u8]) {
     let mode = (dentry.mode() & !S_IFMT) as u16;
     let record = |kernel: &mut Kernel, kind, offset, bytes: &[u8], input: &[u8]| {
         kernel.record_event(Event::Unchanged { path, kind, mode, offset, bytes, input });
     };
     match (&dentry.body, dentry.input()) {
-        (Body::Dir(_), _) => record(kernel, FileKind::Directory, 0, b"", b""),
+        (Body::Dir(_), _) => {
+            let origin = dentry.origin().filter(|_| mounts::is_in_project(kernel, dentry));
+            let input = origin.as_ref().map_or(&[][..], |origin| &origin.path);
+            record(kernel, FileKind::Directory, 0, b"", input);
+            for name in origin.iter().flat_map(|_| dentry.settled_names()) {
+                record(kernel, FileKind::Directory, 0, &name, input);
+            }
+        }
         (Body::Link(target), _) => record(kernel, FileKind::Link, 0, target, b""),
         (_, Some(input)) => record(kernel, FileKind::Regular, dentry.size(), b"", &input),
         (Body::Regular(_), None) => {

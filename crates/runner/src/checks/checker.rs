@@ -25,9 +25,10 @@ use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::{FORMAT, layout};
 use tidelock_untrusted::private::temporary_folder;
 
-use super::room::has_room;
+use super::room::{MIN_DISK_BYTES, free_bytes, has_room};
 use super::unpinned::Unpinned;
 use super::unread::{Completed, Watched};
+use super::unseen::{Allowance, Opened, Unseen};
 use super::withheld::{HISTORY_VARIABLE, Withheld};
 use super::{Evidence, excerpt, history};
 use crate::{Error, Result};
@@ -75,8 +76,17 @@ pub fn run(
     hosts: &[HostId],
     evidence: &mut Evidence<'_>,
 ) -> Result<Option<Anomaly>> {
+    run_within(Allowance::FIRST, checker, hosts, evidence)
+}
+
+fn run_within(
+    allowance: Allowance,
+    checker: &Checker,
+    hosts: &[HostId],
+    evidence: &mut Evidence<'_>,
+) -> Result<Option<Anomaly>> {
     let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
-    let copies = Copies::make(checker, hosts, evidence).map_err(failed)?;
+    let copies = Copies::make(checker, hosts, evidence, allowance).map_err(failed)?;
     let withheld = match history_of(hosts, evidence)? {
         Ok(history) => copies.write_history(&history).map(|()| None).map_err(failed)?,
         Err(anomaly) => Some(Withheld::at(&copies.history(), &anomaly.text).map_err(failed)?),
@@ -84,26 +94,32 @@ pub fn run(
     let unpinned =
         Unpinned::watch(checker, &copies.of(&checker.scenario_folder)).map_err(failed)?;
     let group = ProcessGroup::create().map_err(failed)?;
+    let had_room = copies.has_room();
     let (mut child, said) = start(checker, &copies, &group, evidence).map_err(failed)?;
-    let waited = wait(&mut child, checker, evidence);
+    let waited = wait(&mut child, checker, &copies, evidence);
     drop(group);
     // It may have left the group.
     let status = child.kill().and_then(|()| child.wait()).map_err(failed)?;
     // On a stand-in for an input it may have done anything, even hung.
-    let mut lacking = copies.lacking.as_ref();
-    for Completed { path, input, shown } in copies.watched.opened().map_err(failed)? {
-        let fact = evidence.inputs.record_content(input)?;
-        if shown.as_ref() != Some(&fact) {
-            return Err(failed(io::Error::other(format!("{input} changed while it ran"))));
+    let opened = copies.unseen.opened().map_err(failed)?;
+    if let Some(path) = copies.unseen.first_withheld(&opened) {
+        if allowance == Allowance::FIRST {
+            drop(copies);
+            return run_within(Allowance::LAST, checker, hosts, evidence);
         }
-        lacking = lacking.or((!matches!(fact, Fact::Blake3(_))).then_some(path));
+        copies.unseen.record_folders(evidence.inputs)?;
+        let text = format!(
+            "the checker could not be shown all of {path:?}, in a bind of the project: have it name what it needs there"
+        );
+        return Ok(Some(Anomaly { kind: AnomalyKind::Undecided, place: None, text }));
     }
-    waited?;
+    let lacking = copies.record_inputs(&opened, checker, evidence)?;
+    let had_room = waited? && had_room && copies.has_room();
     if was_killed_from_outside(status) {
         return Err(failed(io::Error::other(format!("it was killed from outside ({status})"))));
     }
-    if status.success() && !copies.has_room() {
-        let problem = "the disk is nearly full, so its pass is no verdict";
+    if !had_room {
+        let problem = "the disk is nearly full, or was while it ran, so its answer is no verdict";
         return Err(failed(io::Error::new(io::ErrorKind::StorageFull, problem)));
     }
     let complaint = (!status.success()).then(|| {
@@ -221,9 +237,16 @@ fn listen(mut output: PipeReader) -> io::Result<mpsc::Receiver<Vec<u8>>> {
     Ok(receiver)
 }
 
-fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Result<()> {
-    let started = Instant::now();
+/// Returns whether the checker had room whenever that was looked at. A tool that meets a full disk may clean up after itself.
+fn wait(
+    child: &mut Child,
+    checker: &Checker,
+    copies: &Copies,
+    evidence: &mut Evidence<'_>,
+) -> Result<bool> {
+    let (started, mut had_room) = (Instant::now(), true);
     while matches!(child.try_wait(), Ok(None)) {
+        had_room &= copies.writable_folders().all(|folder| free_bytes(&folder) >= MIN_DISK_BYTES);
         if (evidence.watch)().is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }
@@ -237,7 +260,7 @@ fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Re
         }
         thread::sleep(POLL);
     }
-    Ok(())
+    Ok(had_room)
 }
 
 /// A temporary folder with the hosts' outputs and the checker's pinned files.
@@ -248,17 +271,24 @@ struct Copies {
     /// A file of the hosts' that isn't there.
     lacking: Option<String>,
     watched: Watched,
+    unseen: Unseen,
 }
 
 impl Copies {
     /// Beside the run, where there was room for the original.
-    fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
+    fn make(
+        checker: &Checker,
+        hosts: &[HostId],
+        evidence: &Evidence<'_>,
+        allowance: Allowance,
+    ) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
         let folder = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
         let is_fit = env::temp_dir().is_absolute() && has_room(&env::temp_dir());
         let temporary = (!is_fit).then(|| folder.path().join("tmp"));
         temporary.as_ref().map(fs::create_dir).transpose()?;
-        let mut copies = Self { folder, temporary, lacking: None, watched: Watched::default() };
+        let (watched, unseen, mut partial) = (Watched::default(), Unseen::default(), Vec::new());
+        let mut copies = Self { folder, temporary, lacking: None, watched, unseen };
         fs::create_dir(copies.outputs())?;
         for &host in hosts {
             let name = evidence.resolved.world().name(host);
@@ -277,7 +307,11 @@ impl Copies {
                 }
                 copies.lacking = copies.lacking.or(lacking.map(|path| format!("{name}/{path}")));
             }
+            let folders = left_out.partial_folders().into_iter();
+            partial.extend(folders.map(|(path, folder)| (Path::new(name).join(path), folder)));
         }
+        let sources = (evidence.source, evidence.inputs);
+        copies.unseen = Unseen::fill(&copies.outputs(), partial, sources, allowance)?;
         fs::create_dir_all(copies.of(&checker.scenario_folder))?;
         for (original, name) in &checker.files {
             let copy = copies.of(original);
@@ -288,8 +322,34 @@ impl Copies {
         Ok(copies)
     }
 
+    /// Adds to the run's inputs those that the checker has read. Returns a file that it could not be shown.
+    fn record_inputs(
+        &self,
+        opened: &Opened,
+        checker: &Checker,
+        evidence: &Evidence<'_>,
+    ) -> Result<Option<&String>> {
+        let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
+        let changed = |input| failed(io::Error::other(format!("{input} changed while it ran")));
+        let mut lacking = self.lacking.as_ref();
+        for Completed { path, input, shown } in self.watched.opened().map_err(failed)? {
+            let fact = evidence.inputs.record_content(input)?;
+            if shown.as_ref() != Some(&fact) {
+                return Err(changed(input.clone()));
+            }
+            lacking = lacking.or((!matches!(fact, Fact::Blake3(_))).then_some(path));
+        }
+        self.unseen
+            .record(opened, evidence.inputs)?
+            .map_or(Ok(lacking), |input| Err(changed(input)))
+    }
+
     fn has_room(&self) -> bool {
-        has_room(self.folder.path()) && (self.temporary.is_some() || has_room(&env::temp_dir()))
+        self.writable_folders().all(|folder| has_room(&folder))
+    }
+
+    fn writable_folders(&self) -> impl Iterator<Item = PathBuf> {
+        [self.folder.path().into()].into_iter().chain(self.temporary.is_none().then(env::temp_dir))
     }
 
     fn outputs(&self) -> PathBuf {

@@ -14,13 +14,14 @@ mod relays;
 pub mod room;
 mod unpinned;
 pub mod unread;
+mod unseen;
 mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{Anomaly, AnomalyKind};
-use tidelock_inputs::Inputs;
+use tidelock_inputs::{Inputs, Source};
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::{HostId, Instant};
@@ -54,6 +55,8 @@ pub struct Evidence<'a> {
     pub draft: &'a Draft,
     pub inputs: &'a Inputs,
     pub catalogs: &'a catalog::Catalogs,
+    /// Where the inputs come from, for a look that is off the record.
+    pub source: &'a Source,
     pub patterns: Patterns,
     /// Asked now and then whether to go on.
     pub watch: &'a mut dyn FnMut() -> ControlFlow<()>,

@@ -4,11 +4,16 @@ use std::path::Path;
 
 /// A checker is due this much room, beside its copies and in its temporary folder.
 pub const MIN_DISK_BYTES: u64 = 4 << 20;
+const MIN_INODES: u64 = 1024;
 
-/// A disk that can't be asked sets no limit, nor does one that has no size, such as a ramfs.
+/// A disk that is short of inodes has no room. One that can't be asked sets no limit, nor does one that has no
+/// size, such as a ramfs, or no count of inodes, such as Btrfs.
 pub fn free_bytes(place: &Path) -> u64 {
-    let disk = rustix::fs::statvfs(place).ok().filter(|disk| disk.f_blocks > 0);
-    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    match rustix::fs::statvfs(place) {
+        Ok(disk) if disk.f_files > 0 && disk.f_favail < MIN_INODES => 0,
+        Ok(disk) if disk.f_blocks > 0 => disk.f_bavail.saturating_mul(disk.f_frsize),
+        _ => u64::MAX,
+    }
 }
 
 pub fn has_room(folder: &Path) -> bool {

@@ -1,7 +1,7 @@
 //! What a host left that `hosts/NAME/` can't hold. A checker must see it all the same, so it is put
 //! back into the checker's copy, and what can't be is named.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, Write};
 use std::ops::Range;
@@ -46,7 +46,35 @@ pub struct UnreadFile {
     pub parts: Vec<(Range<u64>, u64)>,
 }
 
+/// A folder of which the host has recorded only the entries that it knows.
+#[derive(Default)]
+pub struct PartialFolder {
+    /// The path in the lower layer that has the others.
+    pub input: Vec<u8>,
+    /// The names that the host has looked up, made or removed.
+    pub settled: BTreeSet<Vec<u8>>,
+}
+
 impl LeftOut {
+    /// Returns them by their paths.
+    pub fn partial_folders(&self) -> BTreeMap<&str, PartialFolder> {
+        let mut folders = BTreeMap::<_, PartialFolder>::new();
+        for Unchanged { path, kind, bytes, input, .. } in &self.unchanged {
+            if *kind == FileKind::Directory && !input.is_empty() {
+                let folder = folders.entry(path.as_str()).or_default();
+                folder.input.clone_from(input);
+                folder.settled.insert(bytes.clone());
+            }
+        }
+        folders
+    }
+
+    /// Adds a link to a `copy` of the folder that its host knew as `home`. Returns whether that could be done.
+    pub fn add_link(copy: &Path, home: &str, path: &str, target: &str) -> io::Result<bool> {
+        let link = Self { links: vec![(path.into(), target.into())], ..Self::default() };
+        Ok(link.restore(copy, home)?.is_none())
+    }
+
     /// `folder` is where there is room.
     pub(super) fn add_piece(
         &mut self,

@@ -30,7 +30,7 @@ use self::blocks::BlockFile;
 pub use self::commit::{Durability, commit};
 pub use self::draft::{Draft, Publication};
 use self::host::HostWriter;
-pub use self::left_out::{LeftOut, UnreadFile};
+pub use self::left_out::{LeftOut, PartialFolder, UnreadFile};
 use self::written::Written;
 use crate::error::IoContext;
 use crate::{Error, HostSummary, Result, layout};

@@ -1,9 +1,24 @@
-# Machines that die as often as a run ends can get a healthy seed set aside
+# Machines that died as often as a run ends got a healthy seed set aside
 
-**How it shows.** Three workers in a row outlive a control run and die during the seed. It is set aside by name, and the sweep exits with 4, until `--retry`.
+**How it showed.** Three workers in a row outlived a control run and died during the seed. Machines that each lived for two runs' time did that every time, since after two deaths a seed needed one for its control and itself.
 
-**Why it stays open.** A seed that kills its workers [leaves the same records](healthy-set-aside.md), so any rule that gives up after some number of deaths does so in both cases, and one that never does lets one seed end every worker.
+**Cause.** The control was as long as one run, so it caught only half of the deaths that were not the seed's. A death in it left no record, and so was no evidence.
 
-**Weighed.** On paper: a drawn number of control runs, or more deaths where the fleet loses many workers anyway. Either makes it rarer, and lets a seed that does kill take more workers. Neither was built.
+**Fix.** A worker records that it has begun a control, which now takes three, five and seven runs' time in turn. Each death in a control offsets one in the seed, and after a control that was cut short the next worker goes straight to the seed.
+After 100 takeovers the seed is set aside in any case, so that one that kills ends its sweep even where no machine outlives a control.
 
-**Found by:** the author of the control run.
+In a model of 100,000 seeds whose machines live for an exponential time, with a mean of 1 to 10 runs, at most 100 are set aside; the test holds it to that. A seed that kills takes five workers if no others die.
+
+**What failed.** The first version's controls all took four runs' time. The model showed that machines which all live for 4.1 to 5 runs then set every suspect aside.
+
+**What was rejected.** To try the seed for ever, with a doubling delay, lets a seed that kills take a machine now and then for as long as a detached order stands, and names no cause.
+A rate of deaths from the dispatcher's memory is lost at each election, and says nothing on a small fleet.
+
+**What is left.** Workers that are killed from outside only, and always, while they run one seed [leave the records](healthy-set-aside.md) of a seed that kills them. `tests/known_bugs/operator/healthy-seed-set-aside` does just that.
+To outlast its ten workers, a rule would have to let a seed that kills take more than ten. No answer is wrong: the seed is named, the sweep exits with 4, and `--retry` runs it again.
+
+**Test.** `sweep/src/blame/tests.rs`, and `a_seed_needs_no_machine_that_lives_longer_than_the_seed_takes` in `workers/blame.rs`.
+
+**Cost.** Each control takes two to six more runs' time, in which its worker is idle.
+
+**Found by:** the author of the control run, and a trial of a fleet with short-lived machines.

@@ -1,15 +1,16 @@
-# A rotten trace counts as finished until something reads it
+# A rotten trace counted as finished until something read it
 
-**How it showed.** A few bytes of a trace changed. `results` and a resumed sweep called the seed passed, even after `fetch` had failed on it.
+**How it showed.** A few bytes of a trace changed. `results` and a resumed sweep called the seed passed, though `fetch` couldn't give it.
 
-**Cause.** Those commands list traces and read none. `fetch` and `collect` read them, and kept what they found to themselves.
+**Cause.** Those commands listed traces and read none, since reading all of a large store takes hours.
 
-**Fix.** In part. `fetch`, `collect` and a sweep that meets rot now record the loss, as `verify` does, so every later command knows it.
+**Fix.** In a folder or a bucket they read the traces up to a budget, record what is rotten, and say how many are left unread (`sweep/src/scrub.rs`). The user's next command goes on from there.
+The place is one id in the user's state. A time for each copy was weighed, but copies are read in rotation, so the id and the start of the last pass say as much. A budget of time would have let the machine's load decide what is found.
 
-The rest stays open. Rot changes no size or time, so only a read shows it. A command that read every byte would speak only of the moment of each read, since a byte can rot before the command exits. So no design keeps "finished" true without a window, and reading only narrows it. That would make `results` cost as much as `verify`, and each resumed sweep a download of its whole bucket. What does hold is that no rotten byte is given out, and that the verdict and the digest, which have their own checksum, stay right.
+A byte can still rot after it was read, and a large store needs several commands for one pass. No design closes that window. A fleet has two copies and its own audit, so its commands still read nothing.
 
-**Test.** `rot_that_a_fetch_meets_is_recorded` in `tests/tests/damage.rs`.
+**Test.** `rot_that_nothing_has_read_yet_is_found_by_any_command_that_calls_seeds_finished` in `stores.rs`, and `of_a_large_store_each_command_reads_the_next_share` in `buckets.rs`.
 
-**Cost.** After a failed read the whole copy is read, to tell rot from a wrong fact. `fetch` may now write to the ledger.
+**Cost.** Each such command reads up to 1 GiB of a folder, or 128 MiB and 1,024 blobs of a bucket. `results` and `report` may write to the ledger.
 
 **Found by:** a review of the known limits.

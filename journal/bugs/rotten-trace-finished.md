@@ -11,6 +11,6 @@ exited with 0, though it couldn't be fetched.
 
 **Cost.** These commands now take as long as it takes to read the traces, which for a large store may be hours. A new sweep costs nothing more.
 
-**Undone** when keepers and shelves replaced the earlier store (`7674c286`, `cc2fbc7e`): listings read no trace again, and that test went. It is open as [rot-counts-as-finished](rot-counts-as-finished.md).
+**Undone** when keepers and shelves replaced the earlier store (`7674c286`, `cc2fbc7e`): listings read no trace again, and that test went. It was fixed again as [rot-counts-as-finished](rot-counts-as-finished.md).
 
 **Found by** the review that began this round of fixes (K14), among the problems that were already recorded.

@@ -3,21 +3,21 @@
 | lead | outcome | evidence |
 |---|---|---|
 | A `touch` of an unread input stops a sweep | fixed now | [touched-file-stops-sweep](../bugs/touched-file-stops-sweep.md) |
-| A linked file that is overwritten and backdated mixes builds | open, beyond the files that are listed at the start | [backdated-link-mixes-builds](../bugs/backdated-link-mixes-builds.md) |
+| A linked file that is overwritten and backdated mixes builds | fixed now | [backdated-link-mixes-builds](../bugs/backdated-link-mixes-builds.md) |
 | A resumed sweep takes a rebuilt file that no seed had read | refuted as a mix | Its digests are those of a new sweep: `a_sweep_that_goes_on_with_a_rebuilt_file_has_the_results_of_the_present_files` |
 | `--without` doesn't skip a keeper whose disk has failed | fixed now | [failed-disk-keeper-not-skipped](../bugs/failed-disk-keeper-not-skipped.md) |
 | A dead keeper stops reads from full ones | fixed now | [dead-keeper-stops-full-reads](../bugs/dead-keeper-stops-full-reads.md) |
 | Of three keepers, one that restarts waits for a dead one | open | [keeper-waits-for-dead](../bugs/keeper-waits-for-dead.md) |
 | A keeper's restored memory denies a fact | open | [keeper-memory-restored](../bugs/keeper-memory-restored.md) |
 | A replaced keeper's etcd keeps ending | already fixed | [keeper-etcd-loops](../bugs/keeper-etcd-loops.md) |
-| Rot counts as finished until it is read | open | [rot-counts-as-finished](../bugs/rot-counts-as-finished.md) |
+| Rot counts as finished until it is read | fixed now | [rot-counts-as-finished](../bugs/rot-counts-as-finished.md) |
 | Copies that the ledger doesn't know stay | open | [orphan-copies-stay](../bugs/orphan-copies-stay.md) |
-| Dying machines set a healthy seed aside | open | [healthy-seed-set-aside](../bugs/healthy-seed-set-aside.md) |
+| Dying machines set a healthy seed aside | fixed, unless they die only in that seed | [healthy-seed-set-aside](../bugs/healthy-seed-set-aside.md) |
 | A sweep repeats a seed on a new machine | open | [resume-repeats-seed](../bugs/resume-repeats-seed.md) |
 | Results can be forged | open | [results-can-be-forged](../bugs/results-can-be-forged.md) |
 | `--screen` hides a wild pointer | open | `tests/known_bugs/operator/screen-hides-wild-pointer`. The only cure is the second run that it leaves out |
 | A rare second digest goes unseen | open | `tests/known_bugs/operator/rare-second-digest-unseen`. The only cure is to run every seed twice |
-| A sick machine's checker is believed | open | [sick-machine-checker-believed](../bugs/sick-machine-checker-believed.md) |
+| A sick machine's checker is believed | fixed now | [sick-machine-checker-believed](../bugs/sick-machine-checker-believed.md) |
 | Workers judge memory by the mean run | already fixed | [worker-misjudges-memory](../bugs/worker-misjudges-memory.md) |
 | An unfit bucket loses facts, since nothing probes it | fixed now | [bucket-replaces-confirmed-facts](../bugs/bucket-replaces-confirmed-facts.md) |
 | After damage, a lost seed may get a second digest | already fixed | [repair-replaces-failures](../bugs/repair-replaces-failures.md) |

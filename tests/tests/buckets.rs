@@ -108,7 +108,7 @@ fn a_wrong_key_or_bucket_is_refused_after_one_request() {
 }
 
 #[test]
-fn only_verify_and_fetch_read_traces_and_a_key_that_can_read_is_enough() {
+fn whoever_calls_a_seed_finished_reads_its_trace_and_a_key_that_can_read_is_enough() {
     let rig = Rig::new();
     // Too large for one request.
     rig.bench.write("s.yaml", alone("/bin/dd", "if=/dev/urandom of=data bs=1M count=40"));
@@ -129,12 +129,48 @@ fn only_verify_and_fetch_read_traces_and_a_key_that_can_read_is_enough() {
     for arguments in
         ["results STORE", "report STORE --out page.html", "sweep --store STORE --rerun-percent 0"]
     {
-        assert!(!reads_traces(arguments), "{arguments}");
+        assert!(reads_traces(arguments), "{arguments}");
     }
     assert!(reads_traces("verify STORE") && reads_traces("fetch STORE --seed 2 --out run"));
     let blob = rig.keys("blobs").remove(0);
     rig.bucket.state().objects.get_mut(&blob).unwrap()[999] ^= 1;
+    rig.tidelock(&format!("results {STORE}")).expect(1).says("is lost");
     rig.tidelock(&format!("verify {STORE}")).expect(1).says("is lost");
+}
+
+#[test]
+fn of_a_large_store_each_command_reads_the_next_share() {
+    let rig = Rig::new();
+    // Two of these fit in a command's share.
+    rig.bench.write("s.yaml", alone("/bin/dd", "if=/dev/urandom of=data bs=1M count=50"));
+    rig.tidelock(&format!("{SWEEP} 1..3")).expect(0);
+    let read_blobs = || {
+        rig.bucket.state().served.clear();
+        rig.tidelock(&format!("results {STORE}")).expect(0).says("1 of the store's 3 blobs");
+        let served = rig.bucket.state().served.clone();
+        let reads =
+            served.into_iter().filter(|(method, key)| method == "GET" && key.contains("/blobs/"));
+        std::collections::BTreeSet::from_iter(reads.map(|(_, key)| key))
+    };
+    let (first, second) = (read_blobs(), read_blobs());
+    assert_eq!((first.len(), second.len(), first.union(&second).count()), (2, 2, 3));
+}
+
+#[test]
+fn each_of_amazons_variables_names_a_plain_http_store() {
+    let rig = Rig::new();
+    rig.tidelock(&format!("{SWEEP} 1")).expect(0);
+    for name in ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
+        let mut command = rig.command(&format!("results {STORE}"));
+        let address = command
+            .get_envs()
+            .find(|(key, _)| *key == "AWS_ENDPOINT")
+            .unwrap()
+            .1
+            .unwrap()
+            .to_owned();
+        execute(command.env_remove("AWS_ENDPOINT").env(name, address)).expect(0).says("1 passed");
+    }
 }
 
 #[test]

@@ -351,7 +351,7 @@ fn results_are_kept_when_the_journal_is_mended_and_not_when_the_store_is_emptied
     let before = results();
     fs::remove_file(bench.store("store").journal()).unwrap();
     bench.tidelock(&format!("{SWEEP} 1")).expect(4).says("journal is missing").says("--verify");
-    bench.tidelock("sweep --store store --seeds 1 --verify").expect(0);
+    bench.tidelock("sweep --store store --seeds 1 --verify --rerun-percent 0").expect(0);
     assert_eq!(results(), before);
 
     fs::rename(bench.path("store"), bench.path("old")).unwrap();
@@ -742,4 +742,19 @@ fn damage_to_any_object_of_an_earlier_store_is_named() {
         let store = name.iter().next().unwrap().display();
         assert_eq!(bench.tidelock(&format!("verify stores/{store}")).code, Some(1), "{name:?}");
     });
+}
+
+#[test]
+fn rot_that_nothing_has_read_yet_is_found_by_any_command_that_calls_seeds_finished() {
+    for command in ["results store", "report store --out -", &format!("{SWEEP} 1..2")] {
+        let bench = swept();
+        bench.tidelock("results store").expect(0);
+        bench.store("store").rot(1);
+        bench.tidelock(command).says(" lost");
+        assert!(
+            bench.store("store").facts().iter().any(|fact| matches!(fact.body, Body::Lost { .. }))
+        );
+        bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+        bench.tidelock("fetch store --seed 1 --out run").expect(0);
+    }
 }

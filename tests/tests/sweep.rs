@@ -96,8 +96,8 @@ fn a_seed_that_gets_no_trace_or_no_rerun_is_named_though_it_has_a_result() {
         let arguments = format!("sweep s.yaml --store store --seeds 1 {options}");
         execute(bench.command(arguments.split_whitespace()).env("HOOK", hook))
     };
-    sweep("--keep-failing-only", "").expect(0);
-    for wish in ["", "--rerun-percent 100"] {
+    sweep("--keep-failing-only --rerun-percent 0", "").expect(0);
+    for wish in ["--rerun-percent 0", "--rerun-percent 100"] {
         sweep(wish, "kill -KILL $$").expect(4).says("set aside: the checker").says("--retry");
         sweep(wish, "").expect(4).says("set aside");
         sweep(&format!("{wish} --retry"), "").expect(0).says("1 passed");

@@ -67,6 +67,13 @@ pub enum Event {
     /// The run passed in packs that nothing has confirmed, and its digest is all zeros. It is no [`Event::Ran`],
     /// so that a build which would compare that digest refuses the fact.
     Screened(Ran),
+    /// This worker has begun a control run. Unless it then [takes over](Event::TookOver), it has died of something else.
+    BeganControl { worker: u64 },
+    /// The result of this same attempt has only checkers' failures, and its worker knew of no pass by which to try them.
+    Unvouched,
+    /// The run is to be made again. If it then passes with the same digest, the results of those attempts no longer
+    /// count, nor do its traces in those blobs, whose hashes these are.
+    Doubted { attempts: Vec<AttemptId>, blobs: Vec<[u8; 32]> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

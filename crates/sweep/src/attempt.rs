@@ -53,6 +53,21 @@ pub(crate) enum Event {
     Postponed(String),
     /// Those attempts no longer count, unless they have stored a trace.
     Forgiven(Vec<AttemptId>),
+    /// This worker has begun a control run. Unless it then takes over, it has died of something else.
+    BeganControl {
+        worker: WorkerId,
+    },
+    /// The result of this same attempt has only checkers' failures, and its worker knew of no pass by which to try them.
+    Unvouched,
+    Doubted(Doubt),
+}
+
+/// Results for which no pass has vouched, and the blobs with their traces. The run is to be made again, and a pass
+/// with the same digest takes their place.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Doubt {
+    pub attempts: Vec<AttemptId>,
+    pub blobs: Vec<Hash>,
 }
 
 /// Earlier stores hold this, and [`RunResult`], as JSON.
@@ -88,7 +103,7 @@ pub struct RunResult {
     pub tested: Tested,
     pub worker: String,
     pub is_rerun: bool,
-    /// Whether the run was packed, and is to be confirmed by an unpacked rerun.
+    /// Whether the run is to be confirmed by a rerun, though it may not be in the sample.
     #[serde(default)]
     pub wants_rerun: bool,
     /// Unix times by the worker's clock: when it took the job, and just before it stored the run.
@@ -235,6 +250,12 @@ impl Entry {
             Event::SetAside(reason) => ledger::Event::SetAside(reason),
             Event::Postponed(reason) => ledger::Event::Postponed(reason),
             Event::Forgiven(attempts) => ledger::Event::Forgiven(attempts),
+            Event::BeganControl { worker } => ledger::Event::BeganControl { worker },
+            Event::Unvouched => ledger::Event::Unvouched,
+            Event::Doubted(Doubt { attempts, blobs }) => {
+                let blobs = blobs.into_iter().map(|blob| digest_of(blob).0).collect();
+                ledger::Event::Doubted { attempts, blobs }
+            }
         };
         Body::Attempt(ledger::Attempt { run: run.into(), id: self.attempt, event })
     }
@@ -272,6 +293,12 @@ impl Entry {
             ledger::Event::SetAside(reason) => Event::SetAside(reason),
             ledger::Event::Postponed(reason) => Event::Postponed(reason),
             ledger::Event::Forgiven(attempts) => Event::Forgiven(attempts),
+            ledger::Event::BeganControl { worker } => Event::BeganControl { worker },
+            ledger::Event::Unvouched => Event::Unvouched,
+            ledger::Event::Doubted { attempts, blobs } => {
+                let blobs = blobs.into_iter().map(|blob| hash_of(Digest(blob))).collect();
+                Event::Doubted(Doubt { attempts, blobs })
+            }
         };
         Some(Self { attempt, event })
     }
@@ -306,7 +333,11 @@ impl Entry {
                 "failed"
             }
             Event::Inherited | Event::TookOver { .. } => "took_over",
-            Event::Survived { .. } | Event::Forgiven(_) => return,
+            Event::Survived { .. }
+            | Event::Forgiven(_)
+            | Event::BeganControl { .. }
+            | Event::Unvouched
+            | Event::Doubted(_) => return,
             Event::SetAside(reason) | Event::Postponed(reason) => {
                 info!(seed, reason, "set aside");
                 "set_aside"

@@ -191,7 +191,7 @@ impl Collector<'_> {
         if let State::Diverged(_) = history.state() {
             return Vec::new();
         }
-        let traces = history.traces.iter().filter(|trace| trace.digest == digest_of(digest));
+        let traces = history.valid_traces().filter(|trace| trace.digest == digest_of(digest));
         traces.map(|trace| trace.blob).collect()
     }
 

@@ -15,6 +15,7 @@ use tracing::error;
 use crate::attempt::{AttemptId, Entry, Event, NO_DIGEST};
 use crate::blob::{self, Archive, Opened};
 use crate::error::cannot;
+use crate::feed::lock;
 use crate::job::{Job, Task};
 use crate::origin::view_of;
 use crate::{Result, RunName, RunResult, Runner, archive, blocking, traces, unix_time_ms};
@@ -28,6 +29,7 @@ pub(crate) struct PendingCommit<'a> {
     job: &'a Job,
     attempt: AttemptId,
     results: Vec<(RunName, RunResult)>,
+    unvouched: Vec<RunName>,
     /// One for each result that keeps its trace.
     archives: Vec<Archive>,
     /// Those that hold the runs which are not packed yet.
@@ -38,6 +40,8 @@ pub(crate) struct PendingCommit<'a> {
 pub(crate) struct FinishedRun {
     pub task: Task,
     pub is_rerun: bool,
+    /// Whether only checkers have failed it, and no pass has shown that they work on this machine.
+    pub is_unvouched: bool,
     pub took: Duration,
     /// The processor time of all that it took to make it.
     pub cpu: Duration,
@@ -47,8 +51,8 @@ pub(crate) struct FinishedRun {
 
 impl<'a> PendingCommit<'a> {
     pub fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
-        let (results, archives, folders) = Default::default();
-        Self { runner, job, attempt, results, archives, folders }
+        let (results, unvouched, archives, folders) = Default::default();
+        Self { runner, job, attempt, results, unvouched, archives, folders }
     }
 
     pub fn runs(&self) -> usize {
@@ -77,6 +81,7 @@ impl<'a> PendingCommit<'a> {
         if let Some(origin) = &self.runner.origin {
             self.runner.bundle.add(run, &seen, origin).await?;
         }
+        self.unvouched.extend(finished.is_unvouched.then(|| run.clone()));
         let moments = self.moments(&finished, &manifest).await?;
         let result = self.result(&finished, &manifest, moments, view_of(&seen));
         let (FinishedRun { task, out, folder, .. }, keeps_trace) = (finished, result.keeps_trace);
@@ -116,6 +121,22 @@ impl<'a> PendingCommit<'a> {
         differs || !finished.is_rerun && (is_wanted || digest.is_some())
     }
 
+    /// Whether a first run must be made again even if its sweep is stopping. Runs end in any order, so each
+    /// failure that is the lowest so far counts as the first.
+    fn wants_rerun(&self, run: &RunName, manifest: &Manifest, failures: &[String]) -> bool {
+        let (job, mut own_first) = (self.job, lock(&self.runner.first_failure));
+        let is_first_failure = job.policy.rerun_percent > 0.0
+            && manifest.verdict.outcome.is_failure()
+            && own_first.iter().chain(&job.first_failure).all(|first| run <= first);
+        if is_first_failure {
+            *own_first = Some(run.clone());
+        }
+        !job.screens()
+            && (self.runner.packing.wants_rerun(run.seed, failures)
+                || job.policy.names_as_first(run))
+            || is_first_failure
+    }
+
     async fn moments(&self, finished: &FinishedRun, manifest: &Manifest) -> Result<Vec<Moment>> {
         if !self.job.policy.notes_moments {
             return Ok(Vec::new());
@@ -135,13 +156,12 @@ impl<'a> PendingCommit<'a> {
         moments: Vec<Moment>,
         view: Hash,
     ) -> RunResult {
-        let (failures, seed) = (manifest.verdict.signatures(), finished.task.run.seed);
+        let failures = manifest.verdict.signatures();
         let cost = finished.cpu + self.runner.workplace.take_overhead();
         histogram!("tidelock_run_seconds").record(finished.took);
         RunResult {
             wants_rerun: !finished.is_rerun
-                && !self.job.screens()
-                && self.runner.packing.wants_rerun(seed, &failures),
+                && self.wants_rerun(&finished.task.run, manifest, &failures),
             digest: if manifest.digest_only { NO_DIGEST } else { manifest.digest },
             outcome: manifest.verdict.outcome,
             failures,
@@ -173,7 +193,10 @@ impl<'a> PendingCommit<'a> {
             .filter(|(_, entry)| entry.result().is_some_and(|result| result.keeps_trace));
         let (sweep, kept) =
             (&self.runner.sweep, Vec::from_iter(kept.map(|(run, entry)| entry.to_body(run))));
+        let mark = |run| Entry { attempt, event: Event::Unvouched }.to_body(run);
+        let marks = Vec::from_iter(self.unvouched.iter().map(mark));
         let mut bodies = if kept.is_empty() { Vec::new() } else { self.shelve(kept).await? };
+        bodies.extend(marks);
         bodies.extend(entries.iter().map(|(run, entry)| entry.to_body(run)));
         sweep.commit(bodies).await?;
         entries.iter().for_each(|(run, entry)| entry.log(run));

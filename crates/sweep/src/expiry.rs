@@ -103,8 +103,15 @@ impl Runner {
                     )));
                 }
                 let task = Task { run: run.clone(), digest: Some(result.digest) };
-                let finished =
-                    FinishedRun { task, is_rerun: true, took, cpu: took, out: made, folder };
+                let finished = FinishedRun {
+                    task,
+                    is_rerun: true,
+                    is_unvouched: false,
+                    took,
+                    cpu: took,
+                    out: made,
+                    folder,
+                };
                 self.record_rerun(finished, manifest).await
             }
             Ending::Unrecorded(input) => self.sweep.add_event(&run, Event::Strayed(input)).await,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidelock_inputs::Hash;
 use tidelock_trace::Digest;
 
-use crate::attempt::{AttemptId, Entry, Event, FailedAttempt};
+use crate::attempt::{AttemptId, Doubt, Entry, Event, FailedAttempt};
 use crate::job::{Policy, Task};
 use crate::{InputRequest, RunName, RunResult};
 
@@ -20,6 +20,8 @@ pub struct History {
     /// In the order of their attempts, without those that are forgiven.
     pub(crate) entries: Vec<Entry>,
     forgiven: Vec<AttemptId>,
+    /// All its doubts together.
+    doubt: Option<Box<Doubt>>,
     /// One for each blob that holds the run, or has held it.
     pub(crate) traces: Vec<Trace>,
 }
@@ -86,6 +88,10 @@ impl History {
         if let Event::Forgiven(attempts) = &entry.event {
             self.entries.retain(|entry| !is_void(entry, attempts));
             self.forgiven.extend(attempts);
+        } else if let Event::Doubted(Doubt { attempts, blobs }) = entry.event {
+            let doubt = self.doubt.get_or_insert_default();
+            doubt.attempts.extend(attempts);
+            doubt.blobs.extend(blobs);
         } else if !is_void(&entry, &self.forgiven) {
             let place = self.entries.partition_point(|known| known.attempt < entry.attempt);
             let mut rivals =
@@ -95,6 +101,51 @@ impl History {
                 self.entries.insert(place, entry);
             }
         }
+    }
+
+    /// Its doubt, if a pass has since taken the place of the results that the doubt names.
+    fn upheld_doubt(&self) -> Option<&Doubt> {
+        let doubt = self.doubt.as_deref()?;
+        let results = |are_doubted: bool| {
+            let is_chosen =
+                move |entry: &&Entry| doubt.attempts.contains(&entry.attempt) == are_doubted;
+            self.entries.iter().filter(is_chosen).filter_map(Entry::result)
+        };
+        let mut passes =
+            results(false).filter(|result| result.keeps_trace && result.failures.is_empty());
+        passes.any(|pass| results(true).all(|old| old.digest == pass.digest)).then_some(doubt)
+    }
+
+    /// Whether a checker's failure has given way to a pass.
+    pub(crate) fn is_overruled(&self) -> bool {
+        self.upheld_doubt().is_some()
+    }
+
+    /// Whether it is to be made again, since all its results are in doubt.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        let mut results = self.entries.iter().filter(|entry| entry.result().is_some());
+        self.doubt
+            .as_ref()
+            .is_some_and(|doubt| results.all(|entry| doubt.attempts.contains(&entry.attempt)))
+    }
+
+    /// The doubt that can be raised, if only checkers have failed it, and only where no run was known to pass them.
+    pub(crate) fn grounds_for_doubt(&self) -> Option<Doubt> {
+        let is_unvouched =
+            |attempt| self.entries.contains(&Entry { attempt, event: Event::Unvouched });
+        let results = self.entries.iter().filter(|entry| entry.result().is_some());
+        let attempts = results.map(|entry| entry.attempt);
+        let has_grounds = attempts.clone().all(is_unvouched)
+            && matches!(self.state(), State::Finished(_) | State::Lost(_))
+            && !self.is_in_doubt();
+        let blobs = self.traces.iter().map(|trace| trace.blob);
+        has_grounds.then(|| Doubt { attempts: attempts.collect(), blobs: blobs.collect() })
+    }
+
+    /// Its traces, without those whose verdict is overruled.
+    pub(crate) fn valid_traces(&self) -> impl Iterator<Item = &Trace> {
+        let void = self.upheld_doubt().map_or(&[][..], |doubt| &doubt.blobs);
+        self.traces.iter().filter(|trace| !void.contains(&trace.blob))
     }
 
     pub(crate) fn set_trace(&mut self, trace: Trace) {
@@ -111,7 +162,7 @@ impl History {
 
     /// The best that any blob does for `result`.
     fn keeping(&self, result: &RunResult) -> &Keeping {
-        let traces = self.traces.iter().filter(|trace| trace.digest == result.digest);
+        let traces = self.valid_traces().filter(|trace| trace.digest == result.digest);
         let best = traces.map(|trace| &trace.keeping).min();
         // An expired trace is only as safe as the list of its files.
         best.filter(|best| **best != Keeping::Expired || !self.may_lack_files())
@@ -210,6 +261,7 @@ impl History {
                 let is_sampled = !policy.screens && policy.samples(&self.name) && !self.was_rerun();
                 (policy.keeps_passing || is_sampled).then_some(Need::Result)
             }
+            State::Finished(_) | State::Unreachable(_) if self.is_in_doubt() => Some(Need::Result),
             State::Finished(_) | State::Unreachable(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)
@@ -231,7 +283,7 @@ impl History {
     }
 
     pub(crate) fn has_failed_attempts(&self) -> bool {
-        self.entries.iter().any(|entry| entry.result().is_none())
+        self.entries.iter().any(|entry| !matches!(entry.event, Event::Ran(_) | Event::Unvouched))
     }
 
     pub(crate) fn failed_attempts(&self) -> impl Iterator<Item = &FailedAttempt> {
@@ -244,7 +296,7 @@ impl History {
     /// How often a worker has taken it over from one that was silent, or may have been. The time
     /// that led to a result doesn't count.
     pub(crate) fn takeovers(&self) -> u64 {
-        let is_takeover = |it: &&Event| matches!(it, Event::Inherited | Event::TookOver { .. });
+        let is_takeover = |it: &&Event| matches!(it, Event::Inherited | Event::BeganControl { .. });
         let has_result = self.results().next().is_some();
         self.events().filter(is_takeover).count().saturating_sub(has_result.into()) as u64
     }
@@ -256,9 +308,15 @@ impl History {
             Event::NoResult(attempt) => all || attempt.is_machines_fault,
             Event::Inherited
             | Event::TookOver { .. }
+            | Event::BeganControl { .. }
             | Event::Survived { .. }
             | Event::SetAside(_) => all,
-            Event::Ran(_) | Event::Waiting(_) | Event::Strayed(_) | Event::Forgiven(_) => false,
+            Event::Ran(_)
+            | Event::Waiting(_)
+            | Event::Strayed(_)
+            | Event::Forgiven(_)
+            | Event::Unvouched
+            | Event::Doubted(_) => false,
         };
         Vec::from_iter(self.entries.iter().filter(is_void).map(|entry| entry.attempt))
     }
@@ -277,9 +335,11 @@ impl History {
         self.entries.iter().map(|entry| &entry.event)
     }
 
-    /// A pass that is not exact counts only for as long as there is no result that is.
+    /// A pass that is not exact counts only for as long as there is no result that is. One that is overruled doesn't count.
     pub(crate) fn results(&self) -> impl Iterator<Item = &RunResult> {
-        let all = || self.entries.iter().filter_map(Entry::result);
+        let void = self.upheld_doubt().map_or(&[][..], |doubt| &doubt.attempts);
+        let valid = move |entry: &&Entry| !void.contains(&entry.attempt);
+        let all = move || self.entries.iter().filter(valid).filter_map(Entry::result);
         all().filter(move |result| result.is_exact() || !all().any(RunResult::is_exact))
     }
 

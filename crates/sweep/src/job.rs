@@ -63,6 +63,11 @@ pub struct Policy {
     /// Whether a pass that is not kept needs no digest either, and so no exact run.
     #[serde(default)]
     pub screens: bool,
+    /// The [numbers](RunName::number) of two runs that are in any sample but an empty one.
+    #[serde(default)]
+    pub first_run: Option<u64>,
+    #[serde(default)]
+    pub first_failure: Option<u64>,
 }
 
 /// Runs that one worker makes in turn, and stores with one write.
@@ -81,6 +86,12 @@ pub struct Job {
     pub control: Option<RunName>,
     #[serde(default)]
     pub passes: Passes,
+    /// If it is a trial, how many runs' time its control takes. With 0 it begins with the run itself.
+    #[serde(default)]
+    pub control_runs: u32,
+    /// The lowest failing run that is known to get a rerun.
+    #[serde(default)]
+    pub first_failure: Option<RunName>,
 }
 
 /// The last runs that are known to have passed, by which a worker can try its checkers. There are two,
@@ -171,6 +182,8 @@ impl Job {
             abandonments: 0,
             control: None,
             passes: Passes::default(),
+            control_runs: 0,
+            first_failure: None,
         }
     }
 
@@ -195,19 +208,19 @@ impl Policy {
     pub(crate) fn samples(&self, run: &RunName) -> bool {
         let position = run.number().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         (position as f64) < self.rerun_percent / 100.0 * (1_u64 << 32) as f64
+            || self.names_as_first(run)
+    }
+
+    pub(crate) fn names_as_first(&self, run: &RunName) -> bool {
+        self.rerun_percent > 0.0
+            && [self.first_run, self.first_failure].contains(&Some(run.number()))
     }
 }
 
 #[test]
 fn the_sample_has_its_size_in_every_range() {
     let sampled = |rerun_percent, first: u64| {
-        let policy = Policy {
-            keeps_passing: true,
-            rerun_percent,
-            lease: Duration::ZERO,
-            notes_moments: false,
-            screens: false,
-        };
+        let policy = Policy { rerun_percent, ..Policy::default() };
         (first..first + 1000).filter(|&seed| policy.samples(&seed.into())).count()
     };
     for first in [0, 1, 5000, 1 << 60] {

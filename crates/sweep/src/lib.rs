@@ -66,6 +66,7 @@ mod receipt;
 mod repair;
 mod runner;
 mod scratch;
+mod scrub;
 mod seeds;
 mod simulator;
 mod store;

@@ -53,6 +53,8 @@ pub struct Runner {
     /// A run that is known to leave its worker alive.
     pub(crate) control: OnceLock<RunName>,
     pub(crate) passes: Mutex<Passes>,
+    /// The lowest failing run for which this worker has asked for a rerun.
+    pub(crate) first_failure: Mutex<Option<RunName>>,
     /// Those with which the scenario's checkers fail a run.
     pub(crate) checker_signatures: OnceCell<Vec<String>>,
     simulator: Box<dyn Simulator>,
@@ -104,6 +106,7 @@ impl Runner {
             scratch: scratch.map_err(unwritable)?,
             control: OnceLock::new(),
             passes: Mutex::default(),
+            first_failure: Mutex::default(),
             checker_signatures: OnceCell::new(),
             simulator: setup.simulator,
             origin,
@@ -200,6 +203,7 @@ impl Runner {
             let is_cold = is_rerun || job.is_retry;
             let started = Instant::now();
             let making = Making { job, run: &task.run, out: &out, slot };
+            let lacks_control = self.passes().iter().all(|passed| *passed == task.run);
             let made = self.make_fairly(making, is_cold).await?;
             let took = started.elapsed();
             match made {
@@ -209,8 +213,16 @@ impl Runner {
                     if manifest.verdict.failures.is_empty() {
                         self.passes().add(&task.run);
                     }
-                    let finished =
-                        FinishedRun { task, is_rerun, took, cpu: slot.take_cpu(), out, folder };
+                    let is_unvouched = lacks_control && self.have_only_checkers_failed(&manifest);
+                    let finished = FinishedRun {
+                        task,
+                        is_rerun,
+                        is_unvouched,
+                        took,
+                        cpu: slot.take_cpu(),
+                        out,
+                        folder,
+                    };
                     pending_commit.add(finished, manifest).await?;
                 }
                 Err(ending) => {

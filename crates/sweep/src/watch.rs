@@ -124,7 +124,7 @@ impl Watch {
     /// first, and then those that are lost, since they may be back.
     pub(crate) fn copies_of(&self, history: &History) -> Vec<(BlobCopy, Held)> {
         let (holdings, run, mut found) = (self.holdings(), (&history.name).into(), Vec::new());
-        for trace in &history.traces {
+        for trace in history.valid_traces() {
             let Some(holding) = holdings.get(trace.blob) else { continue };
             for held in
                 holding.blob.iter().flat_map(|blob| &blob.runs).filter(|held| held.run == run)
@@ -226,7 +226,9 @@ impl Sweep {
     /// some runs unreachable.
     pub async fn survey(&self) -> Result<(Survey, Option<Error>)> {
         let mut receipt = self.receipt();
-        let (follower, fold) = self.watch_with_losses(Located::None).await?.0.into_parts();
+        let (mut watch, _) = self.watch_with_losses(Located::None).await?;
+        self.scrub(&mut watch).await?;
+        let (follower, fold) = watch.into_parts();
         let damage = follower.damage().next().map(|damaged| damaged.error().into());
         let feed = Feed::new(follower, fold, drop);
         let outage = self.reach(&feed, |_| true, SHELF_PATIENCE, OnLoss::Remember).await?;

@@ -3,9 +3,11 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tidelock_tests::eventually;
+use tidelock_tests::fleet::OWNER;
+use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::{binary, eventually};
 
-use crate::rig::{HOLD, KILL_WORKER, Rig, end, hear, log};
+use crate::rig::{HOLD, KILL_WORKER, Rig, SWEEP, end, hear, log};
 
 #[test]
 fn a_machine_that_is_sick_in_an_unknown_way_sets_no_seed_aside_for_good() {
@@ -134,4 +136,47 @@ fn a_workers_first_error_is_not_taken_to_last() {
     let sweep = rig.submit("sweep", "sweep s.yaml --lease 1h --store store --seeds 1..4");
     end(sweep).expect(4).says("a worker says");
     assert!(log(&worker).matches("putting the job back").count() > 1);
+}
+
+/// Each machine lives long enough for a control run or for the seed, and not for both.
+#[test]
+fn a_seed_needs_no_machine_that_lives_longer_than_the_seed_takes() {
+    let rig = Rig::start();
+    let mut sweep = rig.sweep("1..2");
+    for _ in 0..2 {
+        let mut worker = rig.worker("brief", KILL_WORKER);
+        eventually("its end", || worker.has_ended());
+    }
+    let hook = format!(
+        "[ $TIDELOCK_SEED = 1 ] && touch $BENCH/tired-$NUMBER || [ ! -e $BENCH/tired-$NUMBER ] || {KILL_WORKER}"
+    );
+    let mut tired = rig.worker("mortal", &format!("NUMBER=1; {hook}"));
+    eventually("its end", || tired.has_ended());
+    let mut in_control = rig.worker("mortal", KILL_WORKER);
+    eventually("its end", || in_control.has_ended());
+    assert!(log(&in_control).contains("Control") && !sweep.has_ended());
+    let last = rig.worker("mortal", &format!("NUMBER=2; {hook}"));
+    end(sweep).expect(0).says("2 passed");
+    assert!(!log(&last).contains("Control"));
+}
+
+#[test]
+fn a_detached_sweep_runs_its_first_seed_and_its_first_failure_twice() {
+    let rig = Rig::start();
+    end(rig.submit("sweep", "sweep s.yaml --lease 1s --store store --seeds 3..9 --detach"))
+        .expect(0);
+    let _worker = rig.worker("one", "[ $TIDELOCK_SEED -lt 6 ]");
+    eventually("both second runs", || {
+        let results = by_seed(&rig.fleet.as_reader("results store --json"));
+        let confirmed = results.iter().filter(|(_, line)| line["confirmed"] == true);
+        results.len() == 7 && confirmed.map(|(&seed, _)| seed).eq([3, 6])
+    });
+}
+
+#[test]
+fn a_first_seed_that_a_sick_submitter_has_failed_passes_on_a_sound_worker() {
+    let rig = Rig::start();
+    let _worker = rig.worker("well", "");
+    let sweep = format!("{} {SWEEP} 1..3 --fleet {OWNER}", binary("tidelock").display());
+    end(rig.spawn_as("sweep", &sweep, "echo no module; false")).expect(0).says("3 passed");
 }

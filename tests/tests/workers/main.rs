@@ -173,9 +173,12 @@ fn a_hunt_that_ends_leaves_the_jobs_of_a_detached_sweep() {
     let bench = &rig.fleet.bench;
     bench.write("gate", "");
     end(rig.sweep("500 --chaos")).expect(0);
-    // The hunt's first seed fails once the sweep has been ordered, and the sweep's new seeds are held.
+    // The hunt's first seed fails for the second time once the sweep has been ordered, and the sweep's new seeds are held.
     let hook = format!(
-        "[ $TIDELOCK_SEED = 500 ] || {HOLD}; [ $TIDELOCK_SEED != 1 ] || {{ touch $BENCH/gate; false; }}"
+        "case $TIDELOCK_SEED in
+            1) mkdir $BENCH/.tidelock-once || {{ {HOLD}; touch $BENCH/gate; }}; false;;
+            50[1-5]) {HOLD};;
+        esac"
     );
     let _worker = rig.worker("one", &hook);
     let hunt = rig.submit("hunt", "hunt s.yaml --store store --jobs 1");

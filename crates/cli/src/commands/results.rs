@@ -15,13 +15,16 @@ const ANY_RESULT: Policy = Policy {
     rerun_percent: 0.0,
     lease: Duration::ZERO,
     notes_moments: false,
+    first_run: None,
+    first_failure: None,
 };
 
 /// Print a line for each seed of a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
-It reads no trace. Exits with 1 if a seed is lost or gave two results, the store has gone back, or the
-sweep has two answers for one path. Otherwise it exits with 4 if a seed is unreachable.
+In a folder or a bucket it reads the traces for rot, or a share of them if the store is large. Exits with 1
+if a seed is lost or gave two results, the store has gone back, or the sweep has two answers for one path.
+Otherwise it exits with 4 if a seed is unreachable.
 
 Example:
   tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]

@@ -50,7 +50,8 @@ pub struct Sweep {
     /// Keep no trace of a seed that passes. It is then screened, not finished
     #[arg(long)]
     keep_failing_only: bool,
-    /// How many of the seeds to run twice, to see that the digests match
+    /// How many of the seeds to run twice, to see that the digests match. Unless it is 0, the first seed and
+    /// the first failure are among them
     #[arg(long, value_name = "PERCENT", default_value_t = 1.0, value_parser = percent)]
     rerun_percent: f64,
     // Gives those seeds another chance of a result. Off because such a seed may kill more workers.
@@ -140,8 +141,8 @@ impl Sweep {
             never = reporting => match never {},
         }
         drop(progress);
-        let Settled { survey, refusal } = submitter.settle().await?;
-        let (survey, policy) = (&survey, &self.policy());
+        let Settled { survey, policy, refusal } = submitter.settle().await?;
+        let (survey, policy) = (&survey, &policy);
         let unmet = findings::Unmet::of(survey.values(), refusal.is_some());
         let exit = findings::exit(survey.values(), policy, unmet.is_failure());
         let summary = findings::summary(&session.sweep, survey, policy, &unmet);
@@ -157,7 +158,7 @@ impl Sweep {
             screens: self.session.screen,
             rerun_percent,
             lease,
-            notes_moments: false,
+            ..Policy::default()
         }
     }
 

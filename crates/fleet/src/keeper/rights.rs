@@ -51,7 +51,9 @@ fn may_commit(role: Role, fact: &Fact) -> bool {
         (Role::Owner, _) => true,
         // A worker says what it has run and stored. It orders no run and no deletion, and gives no input.
         (Role::Worker, _) if fact.sweep.is_none() => false,
-        (Role::Worker, Body::Attempt(attempt)) => !matches!(attempt.event, Event::Forgiven(_)),
+        (Role::Worker, Body::Attempt(attempt)) => {
+            !matches!(attempt.event, Event::Forgiven(_) | Event::Doubted { .. })
+        }
         (Role::Worker, Body::Blob(_) | Body::Copy(_) | Body::Lost { .. }) => true,
         (Role::Worker, Body::Continues { .. }) => true,
         (Role::Worker | Role::Reader | Role::Shelf, _) => false,

@@ -8,9 +8,11 @@
 //! **Checkers and crowds.** What may be the doing of the machine or of its other runs gets a [`second_try`]
 //! before anything is recorded.
 //!
-//! **Deaths.** Workers die for many reasons, and hardly ever of a run. So a worker that takes over
-//! a suspect first makes a *control run*, which is known to be harmless, and then waits for a while.
-//! Whatever else is killing workers will as a rule strike in that time. Only a death after it counts.
+//! **Deaths.** Workers die for many reasons, and hardly ever of a run. So a worker that takes over a suspect
+//! first sits through a *control*: a run that is known to be harmless, and a wait, which together take several times
+//! as long as a run. Whatever else kills workers strikes far more often in that time. A death after the control counts
+//! against the run, and one in it counts for the run. After such a death the next worker skips the control,
+//! so a run needs no machine that lives longer than the run itself.
 //!
 //! The dispatcher [rules](rule), from the records that workers leave.
 
@@ -20,7 +22,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelock_ledger::Fact;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
 pub(crate) use self::second_try::{Made, Making};
@@ -38,6 +40,12 @@ use crate::{History, Result, RunName, Runner};
 pub(crate) const SUSPECT_AFTER: u64 = 2;
 /// A run for which so many machines were unfit is not offered to all the others.
 const MAX_UNFIT_WORKERS: usize = 16;
+
+/// Controls take as long as so many runs in turn, and a lease or two. They differ, or machines that all live
+/// equally long could all die just after them.
+const CONTROL_RUNS: [u32; 3] = [3, 5, 7];
+/// A run that so many workers have taken over is set aside, whatever has ended them.
+const MAX_TAKEOVERS: u64 = 100;
 
 /// What to do with a run that still needs something, when a worker asks for a job.
 pub(crate) enum Ruling {
@@ -81,24 +89,70 @@ pub(crate) fn has_tried(history: &History, worker: WorkerId) -> bool {
     history.failed_attempts().any(|attempt| attempt.worker == worker)
 }
 
+/// The workers that have taken a suspect over, by how far they got.
+#[derive(Default)]
+struct Trials {
+    began_control: BTreeSet<WorkerId>,
+    began_run: BTreeSet<WorkerId>,
+    survived: BTreeSet<WorkerId>,
+    without_control: usize,
+}
+
+impl Trials {
+    fn of(history: &History) -> Self {
+        let mut trials = Self::default();
+        for event in history.events() {
+            match *event {
+                Event::BeganControl { worker } => _ = trials.began_control.insert(worker),
+                Event::TookOver { worker } => _ = trials.began_run.insert(worker),
+                Event::Survived { worker } => _ = trials.survived.insert(worker),
+                Event::Inherited => trials.without_control += 1,
+                _ => {}
+            }
+        }
+        trials
+    }
+
+    fn left_in_control(&self) -> impl Iterator<Item = &WorkerId> {
+        self.began_control.difference(&self.began_run)
+    }
+}
+
+/// Returns how many runs' time the next trial's control is to take. It has none if the run is owed a try for a
+/// control that its worker didn't finish. The first takeover has no control anyway.
+pub(crate) fn control_runs(history: &History) -> u32 {
+    let trials = Trials::of(history);
+    if trials.left_in_control().count() > trials.without_control.saturating_sub(1) {
+        return 0;
+    }
+    CONTROL_RUNS[trials.began_run.len() % CONTROL_RUNS.len()]
+}
+
 /// A lease can also end because the dispatcher is overloaded. So a worker counts as dead only after
 /// two leases of silence, and the run waits while that is in doubt.
 fn repeated_death(history: &History, lease: Duration, witnesses: &impl Witnesses) -> Ruling {
-    let (mut on_trial, mut survivors) = (BTreeSet::new(), BTreeSet::new());
-    for event in history.events() {
-        match *event {
-            Event::TookOver { worker } => _ = on_trial.insert(worker),
-            Event::Survived { worker } => _ = survivors.insert(worker),
-            _ => {}
-        }
-    }
-    let silences = on_trial.difference(&survivors).map(|&worker| witnesses.silence_of(worker));
+    let trials = Trials::of(history);
+    let silences =
+        trials.began_run.difference(&trials.survived).map(|&worker| witnesses.silence_of(worker));
     let silent_for = |time| silences.clone().filter(|&silence| silence > time).count();
-    let reason = "workers died or stalled while they ran it, though not in a control run";
-    match silent_for(2 * lease) {
-        dead @ MAX_TRIES.. => Ruling::GiveUp(Purpose::SetAside(format!("{dead} {reason}"))),
-        _ if silent_for(lease / 2) >= MAX_TRIES => Ruling::NotHereOrNow,
-        _ => Ruling::Try,
+    let died_in_control =
+        trials.left_in_control().filter(|worker| !trials.survived.contains(worker)).count();
+    let (enough, dead) = (MAX_TRIES + died_in_control, silent_for(2 * lease));
+    let set_aside = |reason| Ruling::GiveUp(Purpose::SetAside(reason));
+    if dead >= enough {
+        let others =
+            if died_in_control == 0 { "not".into() } else { format!("only {died_in_control} did") };
+        set_aside(format!(
+            "{dead} workers died or stalled while they ran it, though {others} in a control run"
+        ))
+    } else if history.takeovers() >= MAX_TAKEOVERS {
+        set_aside(format!(
+            "{MAX_TAKEOVERS} workers died or stalled with it, too many in a control run to tell whether it kills them"
+        ))
+    } else if silent_for(lease / 2) >= enough {
+        Ruling::NotHereOrNow
+    } else {
+        Ruling::Try
     }
 }
 
@@ -122,9 +176,12 @@ impl Runner {
     /// Prepares to make a run that workers have abandoned.
     pub(crate) async fn take_over(&self, run: &RunName, job: &Job, slot: &JobSlot) -> Result<()> {
         info!(seed = run.seed, "taking over from a silent worker");
-        let is_on_trial = job.is_trial() && self.passes_control(job.policy.lease, slot).await?;
-        let event =
-            if is_on_trial { Event::TookOver { worker: self.id } } else { Event::Inherited };
+        if !job.is_trial() || job.control_runs == 0 {
+            return self.sweep.add_event(run, Event::Inherited).await;
+        }
+        self.sweep.add_event(run, Event::BeganControl { worker: self.id }).await?;
+        let has_passed = self.passes_control(job, slot).await?;
+        let event = if has_passed { Event::TookOver { worker: self.id } } else { Event::Inherited };
         self.sweep.add_event(run, event).await
     }
 
@@ -143,12 +200,17 @@ impl Runner {
         Ok(ending)
     }
 
-    async fn passes_control(&self, lease: Duration, slot: &JobSlot) -> Result<bool> {
+    async fn passes_control(&self, job: &Job, slot: &JobSlot) -> Result<bool> {
+        let began = Instant::now();
         if self.fails_control(slot).await? {
             return Ok(false);
         }
         // A machine that fails at regular times must not always do so at the same point.
-        sleep(lease.mul_f64(1.0 + fastrand::f64())).await;
+        sleep(
+            began.elapsed() * (job.control_runs - 1)
+                + job.policy.lease.mul_f64(1.0 + fastrand::f64()),
+        )
+        .await;
         Ok(true)
     }
 
@@ -180,3 +242,6 @@ fn has_failed_widely(history: &History) -> bool {
     };
     workers(false) >= MAX_TRIES || workers(true) >= MAX_UNFIT_WORKERS
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,7 +2,8 @@
 //! a run is made again alone before anything is recorded, if other runs may have been in its way.
 //!
 //! A checker's failure then counts only if the checkers still pass a run that has passed before. Where no such
-//! control can vouch for the machine, it must at least not be short of ids or disk.
+//! control can vouch for the machine, it must at least not be short of ids or disk, and the result is marked as
+//! *unvouched*, so that a submitter has the run made again (`submitter/second_runs.rs`).
 
 use std::path::Path;
 use std::sync::{MutexGuard, PoisonError};
@@ -128,6 +129,15 @@ impl Runner {
             self.checker_signatures.get_or_try_init(|| blocking(read_signatures)).await?;
         let failure = failures.iter().find(|failure| signatures.contains(&failure.signature));
         Ok(failure.map(|failure| failure.text.clone()))
+    }
+
+    /// For a run that [`make_fairly`](Self::make_fairly) has made.
+    pub(crate) fn have_only_checkers_failed(&self, manifest: &Manifest) -> bool {
+        let (failures, checkers) = (&manifest.verdict.failures, self.checker_signatures.get());
+        !failures.is_empty()
+            && checkers.is_some_and(|checkers| {
+                failures.iter().all(|failure| checkers.contains(&failure.signature))
+            })
     }
 
     /// Whether the try may have gone wrong because of the other runs on this machine.

@@ -47,6 +47,8 @@ pub(super) struct Agenda {
     /// A run that has had a result.
     pub control: Option<RunName>,
     pub passes: Passes,
+    /// The lowest failing run that gets a rerun.
+    pub first_failure: Option<RunName>,
 }
 
 /// What workers that went silent have left of a run.
@@ -269,6 +271,16 @@ impl Agenda {
             .is_none_or(|control| !is_ordered(control) && is_ordered(&history.name))
         {
             self.control = Some(history.name.clone());
+        }
+        self.first_failure.take_if(|first| *first == history.name && history.is_overruled());
+        if result.wants_rerun
+            && history.has_failed()
+            && self
+                .first_failure
+                .as_ref()
+                .is_none_or(|first| history.name < *first || !is_ordered(first))
+        {
+            self.first_failure = Some(history.name.clone());
         }
         if history.results().any(|result| result.failures.is_empty())
             && !history.has_failed()

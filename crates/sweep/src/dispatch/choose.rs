@@ -180,6 +180,9 @@ impl Agenda {
             abandonments: self.abandoned.get(run).map_or(0, |abandoned| abandoned.times),
             control: self.control.clone(),
             passes: self.passes.clone(),
+            control_runs: blame::control_runs(&history),
+            first_failure: (self.first_failure.clone())
+                .filter(|first| self.lanes.values().any(|lane| lane.includes(first))),
             ..Job::new(vec![history.task()], purpose, history.policy(policy))
         })
     }

@@ -62,8 +62,9 @@ impl Dispatcher {
     fn patience(&self, lease: &Lease) -> Duration {
         let Assignment { sweep, job, .. } = &lease.assignment;
         let (agenda, term) = (&self.agendas[sweep], job.policy.lease);
-        let trial = usize::from(job.is_trial());
-        let expected = agenda.costs.time_of(job.tasks.len() + trial) + term * trial as u32;
+        let trial = u32::from(job.is_trial());
+        let expected = agenda.costs.time_of(job.tasks.len() + (trial * job.control_runs) as usize)
+            + term * trial;
         term.max(2 * expected) + 2 * self.window.storing()
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Submitter, Workers, awaits_unpacked_rerun};
+use super::{Submitter, Workers, awaits_second_run};
 use crate::job::Policy;
 use crate::{History, Result, RunName, Runner, Sweep};
 
@@ -19,7 +19,7 @@ const MEASURING_PERIOD: Duration = Duration::from_secs(1);
 const MAX_OUTSTANDING: usize = 50_000;
 
 pub trait Guide {
-    /// Is shown each run once it needs nothing more.
+    /// Is shown each run once it needs nothing more, but the first run once it has passed, and again if its rerun differs.
     fn learn(&mut self, history: &History);
 
     /// Whether to stop now, without the runs that are outstanding, since they can't bring a pass.
@@ -64,6 +64,9 @@ impl Submitter {
     ) -> Result<Self> {
         let mut submitter = Self::new(sweep, workers, local_runner, policy).await?;
         submitter.forgive_machines_faults().await?;
+        submitter.doubt_checkers(true).await?;
+        submitter.name_first_runs();
+        let policy = submitter.policy;
         let fold = submitter.feed.fold.clone();
         let fold = fold.lock();
         let (mut known, owed): (Vec<_>, Vec<_>) =
@@ -78,7 +81,7 @@ impl Submitter {
     /// Follows `guide` until it wants no more. At least `jobs` jobs are outstanding meanwhile.
     pub async fn explore(&mut self, guide: &RefCell<impl Guide>, jobs: usize) -> Result<()> {
         if guide.borrow().is_satisfied() {
-            self.outstanding.retain(|run| self.feed.fold.read(run, awaits_unpacked_rerun));
+            self.outstanding.retain(|run| self.feed.fold.read(run, awaits_second_run));
             self.is_stopping = true;
             if self.outstanding.is_empty() {
                 return self.await_copies().await;
@@ -114,7 +117,7 @@ impl Submitter {
     pub(super) fn extend(&mut self, more: &mut More<'_>) -> Vec<Vec<RunName>> {
         let mut groups = Vec::new();
         while !self.is_stopping
-            && let mut names = more(self.outstanding.len())
+            && let mut names = more(self.outstanding.len() - self.shown_early.len())
             && !names.is_empty()
         {
             names.retain(|run| self.chosen.insert(run.clone()));

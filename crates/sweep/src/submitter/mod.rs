@@ -7,6 +7,7 @@ mod drawn_names;
 mod guided;
 mod ordering;
 mod rollback;
+mod second_runs;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -64,6 +65,8 @@ pub struct Submitter {
     chosen: BTreeSet<RunName>,
     /// The runs that even a sweep that the watcher has stopped waits for.
     unchecked: BTreeSet<RunName>,
+    /// The outstanding runs that a hunt's guide has been shown already.
+    shown_early: BTreeSet<RunName>,
     is_stopping: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
@@ -82,6 +85,8 @@ struct Asked {
 /// What a submitter has found in the end.
 pub struct Settled {
     pub survey: Survey,
+    /// As it was asked for, with the first runs named.
+    pub policy: Policy,
     /// Why runs had to be left out of it, were not made, or are unreachable.
     pub refusal: Option<Error>,
 }
@@ -119,6 +124,8 @@ impl Submitter {
         }
         submitter.asked = Some(asked);
         submitter.forgive_machines_faults().await?;
+        submitter.doubt_checkers(true).await?;
+        submitter.name_first_runs();
         Ok(submitter)
     }
 
@@ -135,7 +142,9 @@ impl Submitter {
         }
         local_runner.confirm_layers_and_families().await?;
         let mut receipt = sweep.receipt();
-        let (follower, fold) = sweep.watch_noting_losses(Located::None).await?.into_parts();
+        let mut watch = sweep.watch_noting_losses(Located::None).await?;
+        sweep.scrub(&mut watch).await?;
+        let (follower, fold) = watch.into_parts();
         if let Some(rollback) = receipt.renew(&fold.survey) {
             warn!("{rollback}");
         }
@@ -171,6 +180,7 @@ impl Submitter {
             outstanding: BTreeSet::new(),
             chosen: BTreeSet::new(),
             unchecked: BTreeSet::new(),
+            shown_early: BTreeSet::new(),
             is_stopping: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
@@ -243,7 +253,8 @@ impl Submitter {
     /// Places the order, and then follows the workers to the end. Runs that are lost meanwhile are made again.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.follow(watcher, &mut |_| Vec::new()).await?;
-        while !self.is_stopping && self.has_lost_a_run() {
+        let mut has_doubts = self.outage.is_none() && self.doubt_checkers(false).await?;
+        while std::mem::take(&mut has_doubts) || !self.is_stopping && self.has_lost_a_run() {
             self.follow(&mut |_| ControlFlow::Continue(()), &mut |_| Vec::new()).await?;
         }
         Ok(())
@@ -272,7 +283,7 @@ impl Submitter {
         asked.chain(std::mem::take(&mut self.chosen)).for_each(|run| survey.owe(run));
         self.local_runner.confirm_layers_and_families().await?;
         let refusal = self.local_runner.confirm_results(&mut survey, self.policy).await?;
-        Ok(Settled { survey, refusal: refusal.or(self.outage) })
+        Ok(Settled { survey, policy: self.policy, refusal: refusal.or(self.outage) })
     }
 
     /// Reviews what the ledger has, and orders the rest.
@@ -280,13 +291,20 @@ impl Submitter {
         let first =
             self.asked.iter().flat_map(Asked::runs).chain(self.outstanding.first().cloned()).next();
         let has_result = |history: Arc<History>| history.results().next().is_some();
-        let is_new = || !self.feed.fold.lock().survey.values().any(has_result);
+        let is_new = !self.feed.fold.lock().survey.values().any(has_result);
+        if self.policy.first_run.is_none() && is_new {
+            self.policy.first_run = first.as_ref().map(RunName::number);
+        }
         // The first run gives workers the files that all runs read.
-        if let Some(first) = first
-            .filter(|run| self.crew.is_fleet() && self.local_runner.sees_origin(run) && is_new())
+        if let Some(first) =
+            first.filter(|run| self.crew.is_fleet() && self.local_runner.sees_origin(run) && is_new)
         {
             self.give_terms_for(&first).await?;
-            self.run_here(&first).await?;
+            self.run_here(&first, Need::Result).await?;
+            // A sweep of one seed needs no worker.
+            if self.asked_runs() == 1 {
+                self.run_here(&first, Need::Rerun).await?;
+            }
         }
         let asked = self.asked.as_ref().map(Asked::runs).into_iter().flatten();
         for run in self.outstanding.clone().into_iter().chain(asked) {
@@ -364,7 +382,7 @@ impl Submitter {
 
     fn has_stopped(&mut self) -> bool {
         self.is_stopping && {
-            self.unchecked.retain(|run| self.feed.fold.read(run, awaits_unpacked_rerun));
+            self.unchecked.retain(|run| self.feed.fold.read(run, awaits_second_run));
             self.unchecked.is_empty()
         }
     }
@@ -389,12 +407,28 @@ impl Submitter {
         let mut history = self.feed.fold.history(run);
         let can_go_on = !history.is_waiting() || self.supply(&mut history).await?;
         if can_go_on && history.need(&self.policy).is_some() {
-            self.unchecked.extend(awaits_unpacked_rerun(&history).then(|| run.clone()));
+            self.unchecked.extend(awaits_second_run(&history).then(|| run.clone()));
+            // A hunt orders little until it has seen one run, so it doesn't wait for that run's rerun.
+            if self.asked.is_none()
+                && self.policy.names_as_first(run)
+                && history.need(&self.policy) == Some(Need::Rerun)
+                && !history.has_failed()
+                && self.shown_early.insert(run.clone())
+            {
+                self.is_stopping |= watcher(&history).is_break();
+            }
             return Ok(());
+        }
+        if self.unchecked.contains(run) && history.is_overruled() {
+            warn!(
+                "a checker failed seed {run} before any seed had passed, and passes it now, which counts"
+            );
         }
         self.outstanding.remove(run);
         self.unchecked.remove(run);
-        self.is_stopping |= watcher(&history).is_break();
+        if !self.shown_early.remove(run) || history.has_failed() {
+            self.is_stopping |= watcher(&history).is_break();
+        }
         let reason = history.given_up(&self.policy).filter(|_| history.is_postponed());
         self.postponed_in_a_row = reason.map_or(0, |_| self.postponed_in_a_row + 1);
         if let Some(reason) = reason.filter(|_| self.postponed_in_a_row >= MAX_POSTPONED_RUNS) {
@@ -422,19 +456,20 @@ impl Submitter {
         }
         // Anybody may have written that record. Only a run here shows what guests really read.
         warn!("seed {run} is waiting for {}; running it here", input.path);
-        *history = self.run_here(&run).await?;
+        *history = self.run_here(&run, Need::Result).await?;
         Ok(true)
     }
 
-    /// Runs a seed here, where the bundle can grow as it goes, until it has a result or is set aside.
-    async fn run_here(&mut self, run: &RunName) -> Result<Arc<History>> {
+    /// Runs a seed here, where the bundle can grow as it goes, until it has no such `need`.
+    async fn run_here(&mut self, run: &RunName, need: Need) -> Result<Arc<History>> {
         let mut may_restore = self.crew.is_fleet();
         loop {
             let history = self.feed.fold.history(run);
-            if history.need(&self.policy) != Some(Need::Result) {
+            if history.need(&self.policy) != Some(need) {
                 return Ok(history);
             }
-            let purpose = blame::give_up(&history, self.local_runner.id).unwrap_or(Purpose::Run);
+            let purpose = if need == Need::Result { Purpose::Run } else { Purpose::Rerun };
+            let purpose = blame::give_up(&history, self.local_runner.id).unwrap_or(purpose);
             let job = Job::new(vec![history.task()], purpose, history.policy(self.policy));
             let job = Job { is_retry: history.has_failed_attempts(), ..job };
             let (slot, mut done) = (self.local_runner.admission.enter().await, Done::default());
@@ -468,7 +503,7 @@ fn tolerate<T>(result: Result<T>, is_fleet: bool) -> Result<Option<T>> {
     Ok(None)
 }
 
-/// Whether the run has failed in a pack. Even a submitter that is stopping sees its rerun through.
-fn awaits_unpacked_rerun(history: &History) -> bool {
-    history.results().any(|result| result.wants_rerun)
+/// Whether the run is to be confirmed. Even a submitter that is stopping sees that through.
+fn awaits_second_run(history: &History) -> bool {
+    history.is_in_doubt() || history.results().any(|result| result.wants_rerun)
 }

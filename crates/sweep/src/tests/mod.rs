@@ -31,6 +31,8 @@ const POLICY: Policy = Policy {
     rerun_percent: 0.0,
     lease: Duration::from_secs(600),
     notes_moments: false,
+    first_run: None,
+    first_failure: None,
     screens: false,
 };
 

@@ -1,3 +1,3 @@
 gravity: 3
 kind: false failure
-summary: "Machines that die as often as a run ends can get a healthy seed set aside."
+summary: "If five workers in a row are killed from outside while they run one seed, and none at any other time, that seed is set aside until `--retry`."

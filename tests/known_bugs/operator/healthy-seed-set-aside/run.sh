@@ -1,5 +1,6 @@
 #!/bin/bash
-# What goes wrong: one worker after another is killed from outside while it has a sound seed, which is then set aside.
+# What goes wrong: one worker after another is killed from outside while it runs one sound seed, and never in a control run.
+#   The seed is then set aside.
 # Cause: a seed that kills its workers leaves the same records.
 # Fix: none; see journal/bugs/healthy-seed-set-aside.md.
 . "$(dirname "$(realpath "$0")")/../lib/fleet.sh"

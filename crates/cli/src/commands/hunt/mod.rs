@@ -148,7 +148,14 @@ impl Hunt {
 
     fn policy(&self) -> Policy {
         let (screens, lease) = (self.session.screen, Duration::from_secs(10));
-        Policy { keeps_passing: !screens, screens, rerun_percent: 1.0, lease, notes_moments: true }
+        Policy {
+            keeps_passing: !screens,
+            screens,
+            rerun_percent: 1.0,
+            lease,
+            notes_moments: true,
+            ..Policy::default()
+        }
     }
 
     fn goal(&self, signatures: Option<Regex>, failures: u64) -> Goal {
@@ -188,7 +195,7 @@ impl Hunt {
             }
             never = report(&tally) => match never {},
         }
-        let Settled { survey, refusal } = submitter.settle().await?;
+        let Settled { survey, refusal, .. } = submitter.settle().await?;
         let mut tally = tally.into_inner();
         tally.is_partial = refusal.is_some();
         let (runs, problems) =

@@ -28,6 +28,8 @@ const POLICY: Policy = Policy {
     rerun_percent: 0.0,
     lease: LEASE,
     notes_moments: false,
+    first_run: None,
+    first_failure: None,
     screens: false,
 };
 
@@ -237,6 +239,7 @@ impl Executor for Member {
             return Ok(Report::default());
         }
         if job.is_trial() {
+            record(Event::BeganControl { worker }).await;
             record(Event::TookOver { worker }).await;
         }
         lock(&fleet.begun).push((worker, Instant::now(), assignment.clone()));

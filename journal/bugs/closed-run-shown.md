@@ -6,7 +6,10 @@
 
 **Fix.** Runs, stores, bundles, reports and the cache get an extended attribute, whose name anybody may list. An entry that can't be opened is hidden if it has that.
 
-**Still open.** A closed run with no such attribute is shown: one of an earlier release, a copy by plain `cp`, or one on a file system that has none. Nothing else that shows from outside tells it from an ordinary folder.
+A closed run may lack that attribute: one of an earlier release, a copy by plain `cp`, or one on a file system that has none. It is hidden if it is called `*.run` or `*.store`.
+To hide such names from their owner too, by their mode, was rejected: under `umask 077` a real folder of data such as `kv.store` would vanish, and the digest would depend on the umask.
+
+**Still open.** A closed, unlabelled run under another name is shown, and a closed folder of data under such a name is not. Nothing else that shows from outside tells them apart, so the run warns by name.
 
 **What failed.** The first fix refused the run at any closed entry. An independent test of it found that a container's private data folder then refused every Python script beside it.
 To hide all closed entries would only have moved the bug, since an ordinary private folder would then give the second digest.
@@ -15,8 +18,8 @@ To hide all closed entries would only have moved the bug, since an ordinary priv
 The other user can't tell the projects apart, and so gets one digest for both, which is wrong for one of them. To show the owner every unlabelled run that others can't enter would make the two agree,
 but then, under `umask 077` on a file system without attributes, each run would change the digest of the next. To label such a run when its owner's guests meet it would help only those who come later, and change their digest with no change of files. The difference is at least on record: the two manifests list other inputs.
 
-**Test.** `entries_that_the_user_may_not_open_change_no_digest` in `hidden_files.rs`.
+**Test.** `entries_that_the_user_may_not_open_change_no_digest` and the test after it in `hidden_files.rs`.
 
-**Cost.** One more call for each run.
+**Cost.** One more call for each run, and one for each subfolder of a listed folder of the scenario's.
 
 **Found by:** an independent test of the core.

@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use tidelock_tests::{Bench, alone, binary, execute};
+use tidelock_tests::{Bench, Ended, alone, binary, execute};
 
 #[test]
 fn the_cache_and_the_receipts_are_hidden_below_the_scenarios_folder() {
@@ -32,13 +32,39 @@ fn entries_that_the_user_may_not_open_change_no_digest() {
     bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
     bench.tidelock("fetch store --seed 1 --out fetched --bundle bundle").expect(0);
     bench.tidelock("report old.run --out old.html").expect(0);
+    let names = ["old.run", "old.html", "store", "fetched", "bundle", "private"];
+    run_without(&bench, &names, "new.run").expect(0);
+    assert_eq!(bench.digest("new.run"), bench.digest("old.run"));
+}
+
+#[test]
+fn a_closed_copy_of_a_run_is_known_by_its_name_and_any_closed_folder_is_named() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/ls", "/scenario"));
+    bench.tidelock("run s.yaml --out first").expect(0);
+    let copy = |name| {
+        execute(Command::new("cp").args(["-r", "first", name]).current_dir(bench.path("")))
+            .expect(0)
+    };
+    copy("copy.run");
+    copy("copy.store");
+    run_without(&bench, &["copy.run", "copy.store"], "second").expect(0);
+    assert_eq!(bench.digest("second"), bench.digest("first"));
+    copy("backup");
+    run_without(&bench, &["backup"], "third")
+        .expect(0)
+        .says("you may not enter \"/scenario/backup\"");
+}
+
+/// Runs `s.yaml` as a user who may not open the entries of these `names`.
+fn run_without(bench: &Bench, names: &[&str], out: &str) -> Ended {
     // Root may open anything, unless it gives that up.
     let is_root = execute(Command::new("id").arg("-u")).stdout.trim() == "0";
     let mut command = Command::new("setpriv");
     command.args(is_root.then_some("--bounding-set=-dac_override,-dac_read_search"));
-    command.arg(binary("tidelock")).args(["run", "s.yaml", "--out", "new.run"]);
+    command.arg(binary("tidelock")).args(["run", "s.yaml", "--out", out]);
     let set_modes = |mode| {
-        for name in ["old.run", "old.html", "store", "fetched", "bundle", "private"] {
+        for name in names {
             fs::set_permissions(bench.path(name), Permissions::from_mode(mode)).unwrap();
         }
     };
@@ -47,8 +73,7 @@ fn entries_that_the_user_may_not_open_change_no_digest() {
         command.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
     );
     set_modes(0o700);
-    ended.expect(0);
-    assert_eq!(bench.digest("new.run"), bench.digest("old.run"));
+    ended
 }
 
 #[test]

@@ -21,6 +21,8 @@ use crate::{Error, Fact, Name, Result, is_oci_layout, lock};
 
 /// Guests see no name that starts like this, which covers a folder that has no [`MARKER`] yet.
 const HIDDEN_PREFIX: &[u8] = b".tidelock-";
+/// How the names of runs and stores end, by default or in the manual.
+const OUR_EXTENSIONS: [&str; 2] = ["run", "store"];
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -121,6 +123,7 @@ impl Folder {
     }
 
     /// Whether Tidelock has made this file or folder. One that this user may not open is known by its label.
+    /// A copy has lost that, so a closed folder in a mount is also known by its name.
     fn is_ours(&self, real: &Path, metadata: &Metadata) -> bool {
         let by_content = match metadata.is_dir() {
             true if real == self.root => Ok(false),
@@ -130,7 +133,14 @@ impl Folder {
             false if matches!(self.links, Links::Mounted { .. }) => is_export(real),
             false => Ok(false),
         };
-        by_content.unwrap_or_else(|_| label::is_on(real))
+        let has_our_name = || {
+            metadata.is_dir()
+                && matches!(self.links, Links::Mounted { .. })
+                && real
+                    .extension()
+                    .is_some_and(|end| OUR_EXTENSIONS.iter().any(|ours| end == *ours))
+        };
+        by_content.unwrap_or_else(|_| label::is_on(real) || has_our_name())
     }
 
     /// Whether the folder holds nothing but hidden folders and names. No link is followed.
@@ -262,6 +272,19 @@ fn is_kernels(path: &Path) -> bool {
 /// Whether guests are shown no entry of this name.
 pub fn is_hidden(name: &OsStr) -> bool {
     name.as_bytes().starts_with(HIDDEN_PREFIX)
+}
+
+/// Returns the name of a folder in `real` that this user may not enter, and that has no label. Nothing shows
+/// whether it is a run, which its owner's guests would not see.
+pub fn first_closed_folder(real: &Path) -> Option<Name> {
+    let is_closed = |entry: &DirEntry| {
+        entry.file_type().is_ok_and(|kind| kind.is_dir())
+            && !is_hidden(&entry.file_name())
+            && entry.path().join(MARKER).try_exists().is_err()
+            && !label::is_on(&entry.path())
+    };
+    let closed = real.read_dir().ok()?.flatten().filter(is_closed);
+    closed.map(|entry| entry.file_name().as_os_str().into()).min()
 }
 
 /// Whether the file is a report, a capture or the like that Tidelock has written.

@@ -35,7 +35,7 @@ pub use bundle::Bundle;
 pub use coverage::Covered;
 pub use error::{Error, Result};
 pub use family::Family;
-pub use folder::{is_export, is_hidden};
+pub use folder::{first_closed_folder, is_export, is_hidden};
 pub use hash::Hash;
 pub use image::{
     HealthCheck, ImageBudget, ImageCache, ImageConfig, Reference, StoredImage, digest_of,

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidelock_engine::{Echo, Summary};
-use tidelock_inputs::{Calls, Inputs, Listing, Source};
+use tidelock_inputs::{Calls, Fact, Inputs, Listing, Source, first_closed_folder};
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::World;
-use tidelock_scenario::{Requirement, Resolved, Scenario};
+use tidelock_scenario::{Mount, Requirement, Resolved, Scenario};
 use tidelock_trace::{Draft, HostSummary, Manifest, Publication, Settings, Verdict};
 
 use crate::checks::Evidence;
@@ -284,7 +284,8 @@ impl Run<'_> {
         }
         let mut stats = stats_of(summary.end, stopwatch.wall());
         stats.extend(costs_of(&summary, stopwatch.cpu(), &simulator));
-        let (hosts, caveats) = (draft.hosts.clone(), caveats_of(world, &draft, &summary));
+        let (hosts, mut caveats) = (draft.hosts.clone(), caveats_of(world, &draft, &summary));
+        caveats.extend(closed_folder_among(&listing, attempt.scenario));
         let manifest = draft.publish(Publication {
             version: version().into(),
             verdict,
@@ -307,6 +308,18 @@ impl Run<'_> {
             snapshot_failure: summary.snapshots.failure,
         })
     }
+}
+
+/// Returns a warning if guests have listed a folder of the scenario's that holds one which this user may not enter.
+fn closed_folder_among(listing: &Listing, scenario: &Scenario) -> Option<String> {
+    let mut listed = listing.iter().filter(|(.., fact)| matches!(fact, Fact::Entries(_)));
+    listed.find_map(|(_, guest, _)| {
+        let real_place =
+            |mount: &Mount| Some(mount.real.join(guest.as_path().strip_prefix(&mount.guest).ok()?));
+        let name = first_closed_folder(&scenario.places().mounts.iter().find_map(real_place)?)?;
+        let folder = guest.as_path().join(name.as_path());
+        Some(format!("you may not enter {folder:?}, so a user who may can get another digest"))
+    })
 }
 
 fn caveats_of(world: World<'_>, draft: &Draft, summary: &Summary) -> Vec<String> {

@@ -147,7 +147,11 @@ impl Outset {
     pub fn is_loss(&self, question: Question, path: &Name, fact: &Fact) -> bool {
         let path = path.as_path();
         let shown = match fact {
-            Fact::Missing if question != Question::Owner => &BTreeMap::new(),
+            Fact::Missing
+                if matches!(question, Question::Stat | Question::List | Question::Content) =>
+            {
+                &BTreeMap::new()
+            }
             Fact::Entries(entries) => entries,
             _ => return false,
         };

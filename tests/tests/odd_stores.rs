@@ -154,7 +154,8 @@ fn a_file_that_is_back_when_the_seed_that_missed_it_ends_fails_no_seed() {
             elif [ $TIDELOCK_SEED = 1 ]; then grep -rq "^${folder##*/}$" . || rm $folder/file; fi
         done"#;
         let sweep = |hook| {
-            let arguments = "sweep s.yaml --seeds 1..16 --jobs 1 --store store".split(' ');
+            let arguments =
+                "sweep s.yaml --seeds 1..16 --jobs 1 --rerun-percent 0 --store store".split(' ');
             execute(bench.command(arguments).env("HOOK", hook).env("BENCH", bench.path("")))
         };
         sweep(hook).expect(2).says("which has changed since");

@@ -272,7 +272,6 @@ impl Agenda {
         {
             self.control = Some(history.name.clone());
         }
-        self.first_failure.take_if(|first| *first == history.name && history.is_overruled());
         if result.wants_rerun
             && history.has_failed()
             && self

@@ -253,11 +253,26 @@ impl Submitter {
     /// Places the order, and then follows the workers to the end. Runs that are lost meanwhile are made again.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.follow(watcher, &mut |_| Vec::new()).await?;
-        let mut has_doubts = self.outage.is_none() && self.doubt_checkers(false).await?;
-        while std::mem::take(&mut has_doubts) || !self.is_stopping && self.has_lost_a_run() {
-            self.follow(&mut |_| ControlFlow::Continue(()), &mut |_| Vec::new()).await?;
+        if self.outage.is_none() && self.doubt_checkers(false).await? {
+            self.follow_quietly().await?;
+        }
+        // The failure that was run twice may have been overruled since.
+        self.name_first_runs();
+        if !self.is_stopping
+            && self.policy.rerun_percent > 0.0
+            && self.policy.first_failure.is_some()
+        {
+            self.follow_quietly().await?;
+        }
+        while !self.is_stopping && self.has_lost_a_run() {
+            self.follow_quietly().await?;
         }
         Ok(())
+    }
+
+    /// For runs that the watcher has been shown already.
+    async fn follow_quietly(&mut self) -> Result<()> {
+        self.follow(&mut |_| ControlFlow::Continue(()), &mut |_| Vec::new()).await
     }
 
     fn has_lost_a_run(&self) -> bool {

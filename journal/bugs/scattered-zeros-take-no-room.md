@@ -13,6 +13,6 @@ Beyond that, one run in 61 becomes clean whenever there is no room, where all us
 **Test.** `zeros_between_the_pages_of_a_scattered_loop_take_room` in `room.rs`.
 
 **Cost.** On a busy machine, a quick build against the release before it: 10 million stores into 20,000 scattered pages took 0.8 s of CPU for 2.7, and into 30,000 pages 33 s for 3.0. Three million into 100,000 pages took 97 s for 5.2.
-So a loop over more runs than fit is now exact, and slow.
+The guest `memory_scattered_among_many`, whose 45,000 mappings leave room for 6,100 of its 14,000 runs, took 46 s for 3.3. So a loop over more runs than fit is now exact, and slow.
 
 **Found by:** the author of [the fix for other bytes](scattered-stores-pass-disk-size.md).

@@ -7,7 +7,7 @@ use tidelock_tests::{Bench, execute};
 
 /// Makes `folder` what `programs/hard_links.c` expects.
 fn install(bench: &Bench, folder: &str) {
-    let path = |name| bench.path(&format!("{folder}/{name}"));
+    let path = |name| bench.path(format!("{folder}/{name}"));
     bench.write(&format!("{folder}/deep/three"), "old");
     bench.write(&format!("{folder}/twin"), "old");
     for name in ["one", "two"] {

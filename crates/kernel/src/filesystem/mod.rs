@@ -45,6 +45,7 @@ pub mod sizes;
 pub mod status;
 mod stored;
 mod texts;
+mod touches;
 mod unchanged;
 mod unread;
 mod walk;

@@ -88,6 +88,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A corpus of bugs](corpus.md): measuring chaos on bugs that it wasn't tuned on.
 - [Verdicts that fail closed](verdicts.md): the ways in which Tidelock once gave a false verdict.
 - [A contract, and no guesses](contract.md): judging ends by what the scenario allows.
+- [Ends by facts](ends-by-facts.md): why the kernel no longer judges a descendant's failure, and why a verdict may be a question.
 - [Text in unlisted files](unlisted-text.md): why only output and listed logs are what a program said.
 - [Text: one sieve](reports.md): how a host finds reports, signs and triggers without knowing a language.
 - [Matching every reading of a stream](every-reading.md): wide text with no guess at its encoding.

@@ -4,10 +4,12 @@
 
 **Cause.** A helper's status is [an answer](shutdown-blames-finished-helper.md) only if it has written nothing to stderr, and the trace goes there.
 
-**No fix.** To take no line that begins with `+` for a complaint was tried, and undone: a helper's real complaint that began so then passed. It has the same bytes as a trace.
+**Tried before.** To take no line that begins with `+` for a complaint was tried, and undone: a helper's real complaint that began so then passed. It has the same bytes as a trace.
 
-**Test.** The script in `tests/known_bugs`, and `entry_points::a_helpers_complaint_counts_however_it_begins` for the other side.
+**Fix.** [Ends are judged by facts](../ends-by-facts.md). It is undecided with `set -x` and without.
 
-**Cost.** None.
+**Test.** `descendants::a_failure_that_nobody_collects_is_asked_about_whatever_it_wrote`.
+
+**Cost.** The right program needs one entry of `allow`.
 
 **Found by:** an independent test of verdicts.

@@ -4,12 +4,12 @@
 
 **Cause.** A child's status is its parent's business.
 
-**Fix, in part.** If the child gave its service's sign of `ready`, the scenario has said that it is the server. Its failure below a shell is then judged as a daemon's is, unless another process has signalled it to end.
+**Fix.** [Ends are judged by facts](../ends-by-facts.md). No parent can drop the status of a server: a process that holds the `ready` port or, with no such port, has listened or written the line.
 
-**What is left.** [A line that a relay prints](relayed-sign-hides-server.md) and [a probe beside one listener](probed-server-status-dropped.md) now name the server too. With no sign, with a container's probes, or with a probe and no single listener, the script is the same program as `test-for-feature; server`. To judge every child that has listened was rejected: Erlang's command-line tools listen too, and fail in each `until` loop that waits for their server. To judge one that has accepted a connection was weighed and not built: it would blame `while :; do nc -l 7000; done`.
+**What is left.** A program that does neither makes the same calls as `test-for-feature` in `test-for-feature; server`, so no rule can fail one and pass the other. The summary names its status, and `strict_children: true` asks about it.
 
-**Test.** `excuses::a_script_does_not_drop_the_status_of_the_server_that_got_ready`, and the script in `tests/known_bugs` for the rest.
+**Test.** `descendants::a_script_cannot_drop_the_failure_of_a_real_server` and `a_dropped_status_is_named_and_strict_children_asks_about_it`, and the script in `tests/known_bugs` for the rest.
 
-**Cost.** A script that starts its failed server again needs an entry of `allow`, as a `restart` policy does.
+**Cost.** A tool that listens and fails, as Erlang's do in an `until` loop, is asked about unless `ready` names a port.
 
 **Found by:** an independent review of the known limits.

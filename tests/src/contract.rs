@@ -16,6 +16,14 @@ pub enum Verdict {
     Report,
 }
 
+/// Whether a run passes, has a sure failure, or has only undecided ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    Passes,
+    Fails,
+    Asks,
+}
+
 pub const SHELLS: [&str; 2] = ["dash", "bash"];
 pub const RUNS_ON: &str = "expected_final_state: running";
 pub const THREAD_ASSERTS: &str = "threading.Thread(target=exec, args=['assert False']).start()";
@@ -42,6 +50,16 @@ pub fn judge(bench: &Bench, scenario: &str) -> Verdict {
     } else {
         Verdict::End
     }
+}
+
+/// As [`judge`], but it tells a question from a sure failure.
+pub fn ruling_in(bench: &Bench, scenario: &str) -> Ruling {
+    if judge(bench, scenario) == Verdict::Passed {
+        return Ruling::Passes;
+    }
+    let manifest = bench.json("run/manifest.json");
+    let mut failures = manifest["failures"].as_array().unwrap().iter();
+    if failures.all(|failure| failure["undecided"] == true) { Ruling::Asks } else { Ruling::Fails }
 }
 
 /// Runs `command` under a restart policy, with `script` as `/scenario/app.py`. Its second start only sleeps.

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::contract::{Ruling, ruling_in};
 use crate::{Bench, Ended};
 
 /// A minute of the host `db`, whose one process is a script of Bash. The other fields add YAML in their places.
@@ -29,6 +30,10 @@ impl<'a> Script<'a> {
 
     pub fn run(self) -> Ended {
         Bench::default().run(&self.scenario(), "run", "")
+    }
+
+    pub fn ruling(self) -> Ruling {
+        ruling_in(&Bench::default(), &self.scenario())
     }
 
     /// The words that `db` prints in a run that must exit with `code`.

@@ -130,15 +130,17 @@ fn a_child_that_fails_is_a_daemon_if_its_parent_exits_without_waiting() {
         (format!("{fails}; {nap}; os.wait()"), Passed),
         (format!("{ignore}; {fails}; {nap}"), End),
         (format!("{ignore}; {fails}; time.sleep(3)"), End),
-        (format!("{ignore}; {fails}; time.sleep(3); os.fork() or time.sleep(99)"), Passed),
+        (format!("{ignore}; {fails}; time.sleep(3); os.fork() or time.sleep(99)"), End),
         (format!("os.fork() or os._exit(0); {nap}"), Passed),
         ("os.kill(os.fork() or time.sleep(9), signal.SIGTERM); time.sleep(3)".into(), Passed),
         (format!("{adopt}\n{grandchild}; os.wait(); os.wait()"), Passed),
         (format!("{adopt}\n{grandchild}"), End),
     ];
     check(cases.map(|(script, expected)| (script.clone(), python(&script, "", ""), expected)));
-    let serves = format!("{fails}; time.sleep(99)");
-    assert_eq!(python(&serves, RUNS_ON, "faults: [{ do: kill, at: 5s, for: 1s }]"), Passed);
+    for (seconds, expected) in [(0.0, End), (4.5, Passed)] {
+        let serves = format!("time.sleep({seconds}); {fails}; time.sleep(99)");
+        assert_eq!(python(&serves, RUNS_ON, "faults: [{ do: kill, at: 5s, for: 1s }]"), expected);
+    }
 }
 
 #[test]
@@ -167,7 +169,7 @@ fn a_daemon_that_fails_before_its_launcher_exits_has_last_words() {
     for (output, seconds, other) in ways.concat() {
         let script = format!("{other} (echo bad file {output}; exit 3) & exec sleep {seconds}");
         for (says, code) in [("bad file", 0), ("no peer", 1)] {
-            let host = shell(&script, "", "");
+            let host = shell(&script, "", "logs: [/tmp/log]");
             let allow = format!(
                 "host_option_defaults: {{ allow: [{{ exit: 3, says: {says} }}, {{ exit: 4 }}] }}"
             );

@@ -1,6 +1,7 @@
 //! A server's failure is judged alike behind any entry point, and whatever later ends that.
 
 use tidelock_tests::Bench;
+use tidelock_tests::contract::Ruling::{self, Asks, Fails, Passes};
 use tidelock_tests::services::Script;
 
 const RUNNING: &str = "ready: { port: 7000 }, expected_final_state: running";
@@ -14,14 +15,26 @@ fn server(work: &str) -> String {
     format!("perl -MIO::Socket -e '{listen}; if (time % 60 < 9) {{ {work} }} sleep 999 while 1'")
 }
 
-/// Runs `text` under each way to stop it at 30 s, and expects the exit `code`.
-fn after_each(stops: &[&str], text: &str, code: i32) {
+/// Shows `look` a script with this `text` under each way to stop it at 30 s.
+fn for_each_stop(stops: &[&str], text: &str, look: impl Fn(Script)) {
     for &stop in stops {
         let fault = format!("faults: [{{ at: 30s, do: {stop} }}]");
         let (process, rest) = if stop == "shutdown" { (SHUT_DOWN, "") } else { (RUNNING, &*fault) };
-        let ended = Script { process, rest, host: VERSIONS, ..Script::of(text) }.run();
-        assert_eq!(ended.code, Some(code), "{stop}: {text}: {ended:?}");
+        look(Script { process, rest, host: VERSIONS, ..Script::of(text) });
     }
+}
+
+fn after_each(stops: &[&str], text: &str, code: i32) {
+    for_each_stop(stops, text, |script| {
+        let ended = script.run();
+        assert_eq!(ended.code, Some(code), "{}: {text}: {ended:?}", script.rest);
+    });
+}
+
+fn ruling_after_each(stops: &[&str], text: &str, expected: Ruling) {
+    for_each_stop(stops, text, |script| {
+        assert_eq!(script.ruling(), expected, "{}: {text}", script.rest)
+    });
 }
 
 const GRACEFUL: [&str; 3] = ["shutdown", "kill, signal: SIGTERM, for: 5s", "upgrade, to: next"];
@@ -42,13 +55,17 @@ fn no_later_stop_excuses_a_worker_whose_parent_has_become_another_program() {
         after_each(&[&GRACEFUL[..], &["restart", "crash, for: 5s"]].concat(), &text, code);
     }
     let patient = server("fork or exit 3; sleep 40; wait");
-    after_each(&["restart", "crash, for: 5s"], &format!("exec {patient}"), 0);
+    ruling_after_each(&["restart", "crash, for: 5s"], &format!("exec {patient}"), Asks);
 }
 
 #[test]
-fn a_parent_that_is_killed_before_it_could_wait_is_not_blamed() {
-    let text = format!("{} & exec sleep 1d", server("select undef, undef, undef, 29.5; exit 3"));
-    after_each(&["restart", "crash, for: 5s"], &text, 0);
+fn a_parent_that_is_killed_before_it_could_wait_excuses_all_but_a_server() {
+    let late = "select undef, undef, undef, 29.5; exit 3";
+    let with_helper = server(&format!("fork or do {{ {late} }}"));
+    for (command, expected) in [(with_helper, Passes), (server(late), Fails)] {
+        let text = format!("{command} & exec sleep 1d");
+        ruling_after_each(&["restart", "crash, for: 5s"], &text, expected);
+    }
 }
 
 #[test]
@@ -114,8 +131,8 @@ fn a_script_that_goes_on_hides_no_failure_of_its_server() {
 }
 
 #[test]
-fn a_file_that_a_server_can_do_without_is_no_failure() {
-    after_each(&["pause, for: 1s"], &format!("exec {} < <(cat missing)", server("")), 0);
+fn a_file_that_a_server_may_do_without_is_asked_about() {
+    ruling_after_each(&["pause, for: 1s"], &format!("exec {} < <(cat missing)", server("")), Asks);
 }
 
 #[test]
@@ -199,7 +216,7 @@ fn a_scripts_allowance_covers_only_the_status_that_it_passes_on() {
     for (then, host, code, words) in [
         ("exit", allow, 0, "up up"),
         ("sleep 1d", allow, 1, "up"),
-        ("sleep 20; echo late; sleep 1d", "", 1, "up"),
+        ("sleep 20; echo late; sleep 1d", "", 1, "up late"),
     ] {
         let text = &format!("echo up; {}; {then}", server("sleep 10; exit 3"));
         assert_eq!(Script { process, host, general, ..Script::of(text) }.prints(code), words);
@@ -245,25 +262,29 @@ fn data_in_a_scripts_pipe_is_no_last_word() {
 }
 
 #[test]
-fn a_helpers_answer_is_no_failure_though_nobody_waits_for_it() {
-    for (script, code) in [
-        ("(sleep 2; [ -f seed ] && cat seed) & exec SERVER", 0),
-        ("(sleep 2; grep -q seed /etc/hosts && cat seed) & exec SERVER", 0),
-        ("timeout 5 sleep 1d & exec SERVER", 0),
-        ("exec SERVER < <(sleep 1; grep -hs . conf.d/*; exit)", 0),
-        ("(sleep 2; cd missing && sleep 1d) & exec SERVER", 1),
-        ("(perl -e 'sleep 2; exit 1' && echo loaded) & exec SERVER", 1),
-        ("timeout 5 perl -e 'sleep 2; exit 1' & exec SERVER", 1),
+fn a_tools_answer_is_no_failure_though_nobody_waits_for_it() {
+    for (script, expected) in [
+        ("(sleep 2; [ -f seed ] && cat seed) & exec SERVER", Asks),
+        ("(sleep 2; grep -q seed /etc/hosts && cat seed) & exec SERVER", Passes),
+        ("timeout 5 sleep 1d & exec SERVER", Passes),
+        ("exec SERVER < <(sleep 1; grep -hs . conf.d/*; exit)", Asks),
+        ("(sleep 2; cd missing && sleep 1d) & exec SERVER", Asks),
+        ("(perl -e 'sleep 2; exit 1' && echo loaded) & exec SERVER", Asks),
+        ("timeout 5 perl -e 'sleep 2; exit 1' & exec SERVER", Asks),
     ] {
-        after_each(&["shutdown", "pause, for: 1s"], &script.replace("SERVER", &server("")), code);
+        ruling_after_each(
+            &["shutdown", "pause, for: 1s"],
+            &script.replace("SERVER", &server("")),
+            expected,
+        );
     }
 }
 
 #[test]
-fn a_filter_that_repeats_the_sign_is_not_the_server() {
+fn a_filter_that_repeats_the_sign_and_fails_is_not_blamed_outright() {
     let text = "(echo up; sleep 1d) > log & sleep 1; grep -hs up log log.1; wait";
     let process = "ready: { prints: up }, expected_final_state: running";
-    Script { process, ..Script::of(text) }.run().expect(0);
+    assert_eq!(Script { process, ..Script::of(text) }.ruling(), Asks);
 }
 
 #[test]
@@ -381,27 +402,33 @@ fn a_server_whose_sign_a_relay_prints_is_judged_as_without_that() {
 }
 
 #[test]
-fn a_command_whose_sign_no_relay_prints_is_not_the_server() {
+fn a_command_whose_sign_no_relay_prints_is_not_blamed_outright() {
     let failing = "perl -le 'print q(up); exit 1'";
     for before in ["STATUS | grep -q up", "said=$(STATUS)", "STATUS | cat > file"] {
         let text = &format!("{}; echo up | tee log", before.replace("STATUS", failing));
-        Script { process: "ready: { prints: up }", ..Script::of(text) }.run().expect(0);
+        assert_eq!(Script { process: "ready: { prints: up }", ..Script::of(text) }.ruling(), Asks);
     }
 }
 
 #[test]
-fn a_fork_may_answer_its_parents_parting_signal_as_it_likes() {
-    for (answer, parent, code) in [
-        ("exit 255", "kill USR1, $child", 0),
-        ("exit 255", "kill USR1, $child; select undef, undef, undef, 0.1", 0),
-        ("exit 255", "kill USR1, $child; sleep 3", 1),
-        ("sleep 3; exit 255", "kill USR1, $child", 1),
-        ("kill SEGV, $$", "kill USR1, $child", 1),
+fn a_fork_may_answer_its_parents_parting_signal_only_inside_the_handler() {
+    let (parts, lingers) = ("kill USR1, $child", "kill USR1, $child; sleep 3");
+    // Perl runs a handler in `%SIG` only after the real one has returned.
+    let (deferred, real) =
+        ("$SIG{USR1} = $answer", "sigaction SIGUSR1, POSIX::SigAction->new($answer)");
+    for (handler, answer, parent, expected) in [
+        (real, "_exit 255", parts, Passes),
+        (real, "_exit 255", "kill USR1, $child; select undef, undef, undef, 0.1", Passes),
+        (deferred, "exit 255", parts, Asks),
+        (deferred, "exit 255", "kill USR1, $child; select undef, undef, undef, 0.1", Asks),
+        (deferred, "exit 255", lingers, Asks),
+        (deferred, "sleep 3; exit 255", parts, Asks),
+        (deferred, "kill SEGV, $$", parts, Fails),
     ] {
         let text = &format!(
-            "perl -e '$SIG{{USR1}} = sub {{ {answer} }}; $child = fork or sleep 99; sleep 5; {parent}'; sleep 9"
+            "perl -MPOSIX -e '$answer = sub {{ {answer} }}; {handler}; $child = fork or sleep 99; sleep 5; {parent}'; sleep 9"
         );
-        assert_eq!(Script::of(text).run().code, Some(code), "{text}");
+        assert_eq!(Script::of(text).ruling(), expected, "{text}");
     }
 }
 
@@ -418,13 +445,15 @@ fn a_filter_may_lose_its_reader_and_a_server_may_not() {
 }
 
 #[test]
-fn the_only_listener_is_the_server_that_a_probe_has_found_ready() {
+fn each_listener_beside_a_probe_may_be_the_server() {
     let process = "ready: { run: [bash, -c, ': > /dev/tcp/127.0.0.1/7000'] }";
     let tool = server("sleep 5; exit 1").replace("7000", "7001");
-    for (before, status, code) in [("", 0, 0), ("", 3, 1), (&format!("{tool} &"), 0, 0)] {
+    for (before, status, expected) in
+        [("", 0, Passes), ("", 3, Asks), (&format!("{tool} &"), 0, Asks)]
+    {
         let text =
             &format!("{before} {}; wait; echo cleaned", server(&format!("sleep 9; exit {status}")));
-        assert_eq!(Script { process, ..Script::of(text) }.run().code, Some(code), "{text}");
+        assert_eq!(Script { process, ..Script::of(text) }.ruling(), expected, "{text}");
     }
 }
 

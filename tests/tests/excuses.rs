@@ -74,7 +74,7 @@ fn a_pipe_excuses_only_the_zombie_of_a_filter_that_has_found_nothing() {
         ("exec sleep 1d < <(sleep 1; exec grep word missing)", End),
         ("perl -e 'sleep 1; close STDOUT; exit 1' & exec sleep 1d", End),
         ("exec sleep 1d < <(sleep 1; echo a | grep b)", Passed),
-        ("exec sleep 1d < <(sleep 1; exec diff /etc/hosts /dev/null)", Passed),
+        ("exec sleep 1d < <(sleep 1; exec diff /etc/hosts /dev/null)", End),
     ];
     check(cases.map(|(script, expected)| (script.into(), bash(script, RUNS_ON, ""), expected)));
 }
@@ -88,7 +88,8 @@ time.sleep(5); exit($1)\"; }";
         ("(server 3); echo cleaned", "", End),
         ("(server 3) & wait", "", End),
         ("false; (server 0); echo cleaned", "", Passed),
-        ("server 3 & sleep 2; kill $!; wait", "", Passed),
+        ("server 3 & sleep 2; kill $!; wait", "", End),
+        ("server 3 & sleep 2; kill -9 $!; wait", "", Passed),
         ("(server 0); echo cleaned", "faults: [{ do: kill, at: 2s, for: 1s }]", Passed),
         ("(server 0); echo cleaned", "faults: [{ do: restart, at: 2s }]", Passed),
     ];
@@ -143,7 +144,7 @@ fn a_script_is_judged_alike_when_it_is_run_by_its_first_line() {
         ("sleep 9 | SERVER 3; echo cleaned", End),
         ("timeout 1d SERVER 0; echo cleaned", Passed),
         ("timeout 1 SERVER 3; echo cleaned", Passed),
-        ("exec SERVER 0 < <(cat /etc/hosts; [ -f extra ] && cat extra)", Passed),
+        ("exec SERVER 0 < <(cat /etc/hosts; [ -f extra ] && cat extra)", End),
         ("exec SERVER 0 < <(printenv UNSET)", Passed),
     ];
     check(cases.map(|(script, expected)| {

@@ -338,7 +338,7 @@ fn the_run_ends_at_the_first_failure_and_blames_nothing_that_was_still_to_come()
     for (offence, phrase) in [
         ("exit 1", "exited with 1"),
         ("sh -c 'kill -ABRT $$'", "{ program: sh, signal: SIGABRT }"),
-        ("( (sleep 0.01; exit 4) & )", "the daemon bash"),
+        ("( (sleep 0.01; kill -ABRT $BASHPID) & )", "the daemon bash"),
         ("echo panicked", "printed"),
         (broken, "assertion `sane`"),
     ] {

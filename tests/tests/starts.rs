@@ -1,7 +1,8 @@
 //! How a start of a service ends, what follows it, and that each start is judged.
 
 use serde_json::json;
-use tidelock_tests::contract::RUNS_ON;
+use tidelock_tests::contract::Ruling::{Asks, Passes};
+use tidelock_tests::contract::{RUNS_ON, ruling_in};
 use tidelock_tests::services::Script;
 
 #[test]
@@ -128,10 +129,10 @@ fn a_failure_that_nobody_ever_sees_fails_the_run() {
 }
 
 #[test]
-fn a_command_whose_output_was_all_that_mattered_may_stay_a_zombie() {
-    for end in ["exit 1", "exec grep word /dev/null"] {
+fn only_a_tool_that_has_found_nothing_may_stay_a_zombie() {
+    for (end, expected) in [("exit 1", Asks), ("exec grep word /dev/null", Passes)] {
         let text = &format!("exec sleep 1d < <(sleep 1; {end})");
-        Script { process: RUNS_ON, ..Script::of(text) }.run().expect(0);
+        assert_eq!(Script { process: RUNS_ON, ..Script::of(text) }.ruling(), expected);
     }
 }
 
@@ -165,19 +166,26 @@ fn a_server_has_its_grace_and_is_judged_however_the_signal_reaches_it() {
 }
 
 #[test]
-fn a_pipeline_whose_reader_a_stop_has_ended_is_not_blamed() {
+fn a_later_stage_that_nobody_has_told_to_end_is_left_over() {
+    let text = "n=$(sleep 1d | wc -l); exec sleep 1d";
+    let rest = "faults: [{ do: kill, signal: SIGTERM, at: 1s, for: 1s }]";
+    assert_eq!(Script { process: RUNS_ON, rest, ..Script::of(text) }.ruling(), Passes);
+}
+
+#[test]
+fn a_pipeline_whose_reader_a_stop_has_ended_is_not_blamed_outright() {
     let bench = tidelock_tests::Bench::default();
     bench.write("app", "line=$(trap 'echo late; exit' TERM; sleep 9 > /dev/null & wait)");
     let stops = [
         ("expected_final_state: running", "{ do: kill, signal: SIGTERM, at: 1s, for: 1s }"),
         ("shutdown_time: 1s, expected_final_state: { signaled: SIGTERM }", ""),
     ];
-    for (number, (end, fault)) in stops.into_iter().enumerate() {
+    for (end, fault) in stops {
         let scenario = format!(
             "general: {{ stop_time: 5s }}
 hosts: {{ h: {{ processes: [{{ path: sh, args: /scenario/app, {end} }}] }} }}
 faults: [{fault}]"
         );
-        bench.run(&scenario, &format!("run{number}"), "").expect(0);
+        assert_eq!(ruling_in(&bench, &scenario), Asks);
     }
 }

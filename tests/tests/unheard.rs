@@ -60,8 +60,9 @@ fn every_version_can_report_through_the_sdks_file() {
             "(echo '{set_up}'; [ $NEW ] && echo '{line}') >> $ANTITHESIS_SDK_LOCAL_OUTPUT; exec sleep 1d"
         );
         let rest = &format!("{UPGRADE}\nchecks: [{{ assertions: antithesis }}]");
-        let ended =
-            Script { process, host: NEW_VERSION, rest, ..Script::of(&text) }.run().expect(code);
+        // The old version's subshell has written the line of `ready`, and exits with 1.
+        let host = &format!("{NEW_VERSION}, allow: [{{ program: bash, exit: 1 }}]");
+        let ended = Script { process, host, rest, ..Script::of(&text) }.run().expect(code);
         assert_eq!(ended.stderr.contains("`sum` was false"), code == 1);
     }
 }

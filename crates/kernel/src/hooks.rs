@@ -20,8 +20,8 @@ pub enum Destination {
     Stderr(Option<FileId>),
     /// A server's descriptor 1, which is a pipe. It is told of only after an error of the disk, for its last words.
     PipedStdout,
-    /// The pipe with this number. It is told of only for the sign of readiness that a relay may take from it.
-    Pipe(u64),
+    /// A pipe, or what stands in for one. It is told of only for the line of `ready` that a relay may take from it.
+    Relay(FileId),
     Syslog,
     /// The regular file with this inode number.
     File {
@@ -41,8 +41,8 @@ pub trait Hooks {
     fn is_probe(&self) -> bool;
     /// Whether the caller is a server, and a fault of the disk has given an error to its service's present start.
     fn is_server_with_disk_error(&self) -> bool;
-    /// Whether the caller's service prints a sign of readiness, and no living process of it is known to have.
-    fn lacks_announcer(&self) -> bool;
+    /// Whether the caller's service has a line of `ready`, which the caller has not written so far.
+    fn may_write_ready_line(&self) -> bool;
     /// Whether the caller's execution is counted by now.
     fn is_counted(&self) -> bool;
 
@@ -73,8 +73,8 @@ pub trait Hooks {
     fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize);
     /// `SIGCONT` has ended the stop of `pid`.
     fn on_continued(&mut self, pid: Pid);
-    /// The caller has begun to listen on a port.
-    fn on_port(&mut self, port: Port);
+    /// The caller has bound a UDP port, or has begun to listen: on a TCP port, or on a socket that has none.
+    fn on_port(&mut self, port: Option<Port>);
     /// The caller is about to send on a socket, and not to the kernel.
     fn on_send(&mut self);
 
@@ -87,6 +87,8 @@ pub trait Hooks {
     fn on_thread_end(&mut self, tid: Tid);
     /// The caller's process is ending.
     fn on_exit(&mut self, status: Status);
+    /// The caller has waited for the zombie `child`, which is about to be reaped.
+    fn on_collected(&mut self, child: Pid);
 
     /// The faults in force that make the disk fail, or make it slow.
     fn disk_faults(&self) -> impl Iterator<Item = HostFault>;

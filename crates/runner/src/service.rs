@@ -119,6 +119,13 @@ impl<'a> Service<'a> {
         (*state == State::Waiting(Wait::Retry) && has_failed).then_some(start)
     }
 
+    /// The state that the service entered when this `start` was over, if it came to that.
+    pub fn state_that_ended(&self, start: &Process) -> Option<State> {
+        let later = self.states.iter().filter(|&&(at, _)| start.started < at);
+        let is_up = |state| matches!(state, State::Starting | State::Ready | State::Frozen);
+        later.map(|&(_, state)| state).find(|&state| !is_up(state))
+    }
+
     /// Whether the start that was under way `at` that time has failed, and was the last.
     pub fn stays_down_after(&self, at: Instant) -> bool {
         self.starts.last().is_some_and(|last| last.started < at)

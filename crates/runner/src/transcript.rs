@@ -3,7 +3,6 @@
 //! Only output and listed logs are what they said. Text in an *unlisted* file may be data, and is kept apart.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
@@ -96,7 +95,7 @@ struct Tail {
 #[derive(Default)]
 struct Reader {
     processes: BTreeMap<u32, Process>,
-    daemons: BTreeSet<(Instant, u32)>,
+    judged: BTreeSet<(Instant, u32)>,
     /// By the service, and where the text went.
     tails: BTreeMap<(Option<u32>, Outlet), Tail>,
     /// Each process's reports, and whether each lacks its exception.
@@ -119,9 +118,9 @@ struct Reader {
 }
 
 impl Transcript {
-    /// `daemons` has the time of each daemon's end, and its id.
-    pub fn read(mut records: Cursor<'_>, daemons: BTreeSet<(Instant, u32)>) -> Result<Self> {
-        let mut reader = Reader { daemons, ..Reader::default() };
+    /// `judged` has the time and the process of each end whose last words are wanted.
+    pub fn read(mut records: Cursor<'_>, judged: BTreeSet<(Instant, u32)>) -> Result<Self> {
+        let mut reader = Reader { judged, ..Reader::default() };
         while let Some(entry) = records.read()? {
             if let Record::Event(event) = entry.record {
                 reader.follow(entry.at, event);
@@ -249,9 +248,6 @@ impl Reader {
             Event::Said { process, since, bytes, unlisted } => {
                 let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes).split(|&byte| byte == b'\n');
                 let lines = &Vec::from_iter(lines.map(without_header)).join(&b'\n')[..];
-                if unlisted.is_empty() {
-                    self.recall(since..=at, process, lines);
-                }
                 let outlet = path_of(unlisted).map_or(Outlet::Untraced, Outlet::Unlisted);
                 self.keep(outlet, since, process, [lines, b"\n"].concat());
             }
@@ -337,7 +333,7 @@ impl Reader {
         let since = self.held_second.take().unwrap_or(usual);
         if std::mem::take(&mut self.gives_up)
             || status.is_crash()
-            || self.daemons.contains(&(at, id))
+            || self.judged.contains(&(at, id))
             || !self.processes.get(&parent).is_some_and(Process::is_alive)
         {
             for (_, tail) in self.tails.iter_mut().filter(|((service, _), _)| *service == planned) {
@@ -358,24 +354,6 @@ impl Reader {
         self.processes.entry(id).and_modify(|process| process.has_ended = true);
     }
 
-    /// Gives `lines` to the daemons that have ended during the `delay` between their writing and their record.
-    /// That a child was a daemon shows only when its parent exits.
-    fn recall(&mut self, delay: RangeInclusive<Instant>, writer: u32, lines: &[u8]) {
-        let (at, service) = (*delay.start(), self.process(writer).planned);
-        for &(ended, id) in
-            self.daemons.range((at, 0)..).take_while(|(ended, _)| delay.contains(ended))
-        {
-            if self.process(id).planned == service
-                && let Some(words) = self.transcript.last_words.get_mut(&(id, ended))
-            {
-                let lines = lines.split(|&byte| byte == b'\n').filter(|line| !line.contains(&0));
-                let place = words.partition_point(|said| said.at <= at);
-                words.splice(place..place, lines.map(|line| Said::new(at, writer, line)));
-            }
-        }
-    }
-
-    /// Returns what the service has said `since` then, and what it has written to each unlisted file.
     fn last_words_of(
         &self,
         planned: Option<u32>,

@@ -93,7 +93,8 @@ fn judge_hosts(
             verdict.allowed.entry(allowance.name.clone()).or_default();
         }
         let (is_interrupted, jobs) = (run_end.is_interrupted, Jobs::of(plan, world, &draft.hosts));
-        let contract = Contract { host, plan, allowances, is_interrupted, jobs };
+        let strict_children = scenario.has_strict_children(host);
+        let contract = Contract { host, plan, allowances, strict_children, is_interrupted, jobs };
         findings.extend(contract.judge(draft, sound_disk, &mut verdict.allowed)?);
         findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
     }

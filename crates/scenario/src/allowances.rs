@@ -176,6 +176,12 @@ impl Scenario {
         self.allowances_of(&self.hosts.all[host.index()])
     }
 
+    /// Whether a child's failure on `host` is in question even if its parent has collected it.
+    pub fn has_strict_children(&self, host: HostId) -> bool {
+        let written = self.hosts.all[host.index()].written(&self.document);
+        self.document.setting(written, |given| given.strict_children) == Some(&true)
+    }
+
     /// The texts by which any host's allowances name reports.
     pub(crate) fn quoted_reports(&self) -> BTreeSet<String> {
         let allowances = self.hosts.all.iter().flat_map(|host| self.allowances_of(host));

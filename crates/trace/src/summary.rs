@@ -7,7 +7,8 @@ use std::ops::Range;
 use tidelock_protocol::counted::{Onset, UNFINISHED_COMPUTATION};
 use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{
-    Action, Arguments, Counts, Dropped, Event, HISTORY_PREFIX, Record, State, Status,
+    Action, Arguments, Circumstances, Counts, Dropped, Event, GivingUp, HISTORY_PREFIX, Record,
+    State, Status,
 };
 use tidelock_protocol::world::container::{ProbeRole, SharedUse};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
@@ -17,13 +18,14 @@ use tidelock_protocol::{HostId, Instant};
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
 const MAX_NOTES: usize = 16;
+const UNKNOWN_PROGRAM: &str = "process";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HostSummary {
     pub counts: Counts,
     /// Those that the scenario started, in the order in which they started.
     pub processes: Vec<Process>,
-    /// Their descendants that crashed, failed as daemons, broke a budget or gave up, in the order of their ends.
+    /// Their descendants that failed, crashed, gave up or were main processes, in the order of their ends.
     pub descendants: Vec<Descendant>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
@@ -43,8 +45,12 @@ pub struct HostSummary {
     pub early_end: Option<(Instant, EndReason)>,
     /// What the supervisor has said of the end that is recorded next.
     remarks: Vec<(u32, Action)>,
-    /// The children that have exited with a failure, and may yet turn out to have been daemons.
-    failed_children: BTreeMap<u32, Descendant>,
+    /// The same for its circumstances, and for the file that it runs.
+    next_end: Option<(u32, Circumstances, Option<Installed>)>,
+    /// By id, the places in `descendants` of those that nobody has collected.
+    uncollected: BTreeMap<u32, usize>,
+    /// The ids of the parents of those, while they live, and their own.
+    waiting_parents: BTreeSet<(u32, u32)>,
     /// The processes that live, or that a note here is about.
     members: BTreeMap<u32, Member>,
     /// Whether it has recorded lines that may be reports.
@@ -92,7 +98,19 @@ pub struct Process {
     pub ready_at: Option<Instant>,
     /// That sign may be a copy of an old one, which somebody had read from a file.
     pub may_repeat_sign: bool,
+    /// It was to run on, but exited with 0 and left daemons of which one was or could become its server.
+    pub may_be_launcher: bool,
+    pub main: Option<MainProcess>,
     pub end: Option<End>,
+}
+
+/// The latest descendant to [become the main process](Action::BecomesMain) of a start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MainProcess {
+    pub id: u32,
+    pub since: Instant,
+    /// Its place in [`HostSummary::descendants`]. It has none if it lasted until a power cut or the end of the run.
+    pub descendant: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,10 +129,9 @@ pub struct End {
     pub breaks_budget: bool,
     /// The pages that it is known to have touched are within that limit.
     pub may_fit_budget: bool,
-    /// It gives up for a full disk, before any call has failed.
-    pub sees_no_room: bool,
-    /// It gives up before it is ready, and only reads have failed.
-    pub refuses_to_start: bool,
+    pub giving_up: Option<GivingUp>,
+    /// A failure of a service's process has them, and any end of a main process. Old formats have none.
+    pub circumstances: Option<Circumstances>,
     /// It gives up by the `SIGBUS` that a fault of the disk has raised, in it or in a descendant.
     pub is_bus_error: bool,
 }
@@ -124,19 +141,45 @@ pub struct Descendant {
     pub id: u32,
     /// The place of its service in the host's plan. A readiness probe has none.
     pub planned: Option<u32>,
-    /// No parent was left to see it fail.
-    pub is_daemon: bool,
-    /// It counts as a daemon only because it is the server of a script, which may yet pass its status on.
-    pub is_below_script: bool,
+    /// The place in [`HostSummary::processes`] of its start.
+    pub start: Option<usize>,
+    pub installed: Option<Installed>,
+    /// The process that waited for it, and when.
+    pub collection: Option<(u32, Instant)>,
+    /// The end of a parent that had not collected it by then, or that a fault had ended before it.
+    pub parent_end: Option<ParentEnd>,
     pub end: End,
 }
 
+/// A program whose file no guest has made or changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Installed {
+    /// The path of the input, which no link or bind changes.
+    pub input: String,
+    /// The path by which it was started.
+    pub path: String,
+    /// The file names of its first two arguments.
+    pub names: [String; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ParentEnd {
+    pub at: Instant,
+    pub last_second: Instant,
+    pub status: Status,
+    pub is_by_fault: bool,
+    /// It came before the child's.
+    pub is_earlier: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Member {
-    /// The file name of the program that it runs.
-    program: String,
+    /// The path of the program that it runs.
+    path: String,
     planned: Option<u32>,
     parent: u32,
+    /// It is noted only if a fault was its cause.
+    parent_end: Option<ParentEnd>,
 }
 
 /// What the supervisor knows in defence of a process that ends.
@@ -167,6 +210,13 @@ pub struct Stop {
     pub arguments: Arguments,
 }
 
+impl Descendant {
+    /// Whether it had outlived its parent.
+    pub fn is_daemon(&self) -> bool {
+        self.end.circumstances.is_some_and(|circumstances| circumstances.parent == 1)
+    }
+}
+
 impl Process {
     /// `PROGRAM.PID`, as its output files are named.
     pub fn label(&self) -> String {
@@ -194,7 +244,8 @@ impl HostSummary {
 
     /// `PROGRAM.PID`, or `process.PID` for a descendant that has been forgotten.
     pub fn label(&self, id: u32) -> String {
-        let program = self.members.get(&id).map_or("process", |member| &member.program);
+        let program =
+            file_name(self.members.get(&id).map_or(UNKNOWN_PROGRAM, |member| &member.path));
         self.process(id).map_or_else(|| format!("{program}.{id}"), Process::label)
     }
 
@@ -216,15 +267,24 @@ impl HostSummary {
                 self.probes.entry((planned, role)).or_default().push((at, has_passed));
             }
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
-            Action::FailsUnseen if self.failed_children.contains_key(&id) => self.note_daemon(id),
+            Action::MayBeLauncher => latest.into_iter().for_each(|it| it.may_be_launcher = true),
+            Action::BecomesMain => {
+                if let Some(start) = latest {
+                    start.main = Some(MainProcess { id, since: at, descendant: None });
+                }
+            }
+            Action::Collects(child) => {
+                self.waiting_parents.remove(&(id, child));
+                if let Some(place) = self.uncollected.remove(&child) {
+                    self.descendants[place].collection = Some((id, at));
+                }
+            }
             Action::EndedByFault
             | Action::GaveUp
-            | Action::FailsUnseen
+            | Action::HasMet(_)
             | Action::WillRestart
             | Action::BreaksBudget
             | Action::MayFitBudget
-            | Action::SeesNoRoom
-            | Action::RefusesToStart
             | Action::LastSecondBegan(_) => {
                 self.remarks.push((id, action));
             }
@@ -232,90 +292,137 @@ impl HostSummary {
         }
     }
 
-    /// The parent of the failed child `id` exits, and has not waited for it.
-    fn note_daemon(&mut self, id: u32) {
-        let Some(child) = self.failed_children.remove(&id) else { return };
-        self.descendants.retain(|known| *known != child);
-        let place = self.descendants.partition_point(|known| known.end.at <= child.end.at);
-        self.descendants.insert(place, Descendant { is_daemon: true, ..child });
-    }
-
     fn note_start(&mut self, at: Instant, id: u32, parent: u32, planned: Option<u32>, path: &str) {
-        self.failed_children.remove(&id);
-        let program = file_name(path);
+        self.uncollected.remove(&id);
         if let Some(planned) = planned.filter(|_| self.living(id).is_none()) {
             self.processes.push(Process {
                 id,
                 planned,
-                program: program.clone(),
+                program: file_name(path),
                 started: at,
                 leader: id,
                 ready_at: None,
                 may_repeat_sign: false,
+                may_be_launcher: false,
+                main: None,
                 end: None,
             });
         }
         let inherited = || self.members.get(&parent).or(self.members.get(&id))?.planned;
         let planned = planned.or_else(inherited);
-        self.members.insert(id, Member { program, planned, parent });
+        let before_exec = self.members.get(&id).and_then(|member| member.parent_end);
+        self.members
+            .insert(id, Member { path: path.into(), planned, parent, parent_end: before_exec });
     }
 
     fn note_end(&mut self, at: Instant, id: u32, status: Status, backtrace: &str) {
-        let remarks = std::mem::take(&mut self.remarks);
-        let has = |action| remarks.contains(&(id, action));
         let is_noted = self.stop.is_some()
             || self.unfinished.is_some()
             || self.spinners.iter().any(|known| known.process == id);
         let member =
             if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
-        let Member { program, planned, parent } = member.unwrap_or_else(|| Member {
-            program: "process".into(),
-            planned: None,
-            parent: 0,
-        });
-        let excuse = has(Action::GaveUp).then_some(Excuse::GaveUp);
-        let excuse = excuse.or(has(Action::EndedByFault).then_some(Excuse::Fault));
-        let (is_restarted, is_daemon) = (has(Action::WillRestart), has(Action::FailsUnseen));
-        let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
-        let last_second = remarks.iter().fold(usual, |began, remark| match *remark {
-            (process, Action::LastSecondBegan(earlier)) if process == id => earlier.min(began),
-            _ => began,
-        });
-        // What an earlier start of its service said is no reason for this end.
+        let Member { path, planned, parent_end, .. } =
+            member.unwrap_or_else(|| Member { path: UNKNOWN_PROGRAM.into(), ..Member::default() });
         let start = self
             .processes
             .iter()
-            .rfind(|start| Some(start.planned) == planned || start.leader == id);
-        let end = End {
+            .rposition(|start| Some(start.planned) == planned || start.leader == id);
+        let mut end = self.take_end(at, id, status, backtrace, file_name(&path));
+        // What an earlier start of its service said is no reason for this end.
+        end.last_second =
+            end.last_second.max(start.map_or(Instant::ZERO, |at| self.processes[at].started));
+        let mut installed = None;
+        if let Some((_, circumstances, file)) = self.next_end.take_if(|next| next.0 == id) {
+            end.circumstances = Some(circumstances);
+            installed = file.map(|file| Installed { path, ..file });
+        }
+        self.tell_children(id, &end);
+        if let Some(process) = self.living(id) {
+            process.end = Some(end);
+        } else if end.circumstances.is_some()
+            || status.is_crash()
+            || end.excuse == Some(Excuse::GaveUp)
+        {
+            self.add_descendant(Descendant {
+                id,
+                planned,
+                start,
+                installed,
+                collection: None,
+                parent_end,
+                end,
+            });
+        }
+    }
+
+    /// Makes the end of the process `id` from the supervisor's remarks on it.
+    fn take_end(
+        &mut self,
+        at: Instant,
+        id: u32,
+        status: Status,
+        backtrace: &str,
+        program: String,
+    ) -> End {
+        let remarks = self.remarks.extract_if(.., |(process, _)| *process == id);
+        let remarks = Vec::from_iter(remarks.map(|(_, action)| action));
+        let has = |action| remarks.contains(&action);
+        let excuse = has(Action::GaveUp).then_some(Excuse::GaveUp);
+        let mut end = End {
             at,
-            last_second: start.map_or(last_second, |start| last_second.max(start.started)),
+            last_second: Instant::from_nanos(
+                at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()),
+            ),
             status,
             program,
             backtrace: backtrace.into(),
-            excuse,
-            is_restarted,
+            excuse: excuse.or(has(Action::EndedByFault).then_some(Excuse::Fault)),
+            is_restarted: has(Action::WillRestart),
             breaks_budget: has(Action::BreaksBudget),
             may_fit_budget: has(Action::MayFitBudget),
-            sees_no_room: has(Action::SeesNoRoom),
-            refuses_to_start: has(Action::RefusesToStart),
+            giving_up: None,
+            circumstances: None,
             is_bus_error: has(Action::GaveUp) && has(Action::EndedByFault),
         };
-        if let Some(process) = self.living(id) {
-            process.end = Some(end);
-            return;
+        for remark in remarks {
+            match remark {
+                Action::LastSecondBegan(began) => end.last_second = end.last_second.min(began),
+                Action::HasMet(giving_up) => end.giving_up = Some(giving_up),
+                _ => {}
+            }
         }
-        let is_below_script = is_daemon && self.members.contains_key(&parent);
-        let descendant = Descendant { id, planned, is_daemon, is_below_script, end };
-        if !is_daemon && status != Status::Exited(0) && !status.is_crash() {
-            self.failed_children.insert(id, descendant.clone());
+        end
+    }
+
+    /// Notes the `end` of the process `id` for the children that it leaves.
+    fn tell_children(&mut self, id: u32, &End { at, last_second, status, excuse, .. }: &End) {
+        let is_by_fault = excuse == Some(Excuse::Fault);
+        let parent_end = ParentEnd { at, last_second, status, is_by_fault, is_earlier: false };
+        for (_, child) in self.waiting_parents.extract_if((id, 0)..=(id, u32::MAX), |_| true) {
+            if let Some(&place) = self.uncollected.get(&child) {
+                self.descendants[place].parent_end = Some(parent_end);
+            }
         }
-        if status.is_crash()
-            || is_daemon
-            || descendant.end.breaks_budget
-            || excuse == Some(Excuse::GaveUp)
+        if is_by_fault {
+            for child in self.members.values_mut().filter(|member| member.parent == id) {
+                child.parent_end = Some(ParentEnd { is_earlier: true, ..parent_end });
+            }
+        }
+    }
+
+    fn add_descendant(&mut self, descendant: Descendant) {
+        let (id, place) = (descendant.id, self.descendants.len());
+        let main = descendant.start.and_then(|start| self.processes[start].main.as_mut());
+        if let Some(main) = main.filter(|main| main.id == id) {
+            main.descendant.get_or_insert(place);
+        }
+        if let Some(Circumstances { parent, .. }) = descendant.end.circumstances
+            && self.members.contains_key(&parent)
         {
-            self.descendants.push(descendant);
+            self.uncollected.insert(id, place);
+            self.waiting_parents.insert((parent, id));
         }
+        self.descendants.push(descendant);
     }
 
     /// The last moment of a `strike` that began `at` that time. A heal may have ended it early.
@@ -359,6 +466,12 @@ impl HostSummary {
             }
             Event::ProcessEnded { process, status, backtrace } => {
                 self.note_end(at, process, status, backtrace);
+            }
+            Event::Ending { process, circumstances, input, names } => {
+                let (path, names) = (String::new(), names.map(String::from));
+                let installed =
+                    (!input.is_empty()).then(|| Installed { input: input.into(), path, names });
+                self.next_end = Some((process, circumstances, installed));
             }
             Event::Supervised { planned, process, action } => {
                 self.follow(at, planned, process, action)

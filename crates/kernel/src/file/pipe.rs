@@ -37,7 +37,6 @@ struct State {
     max_pages: usize,
     /// How many bytes have ever been put in.
     written_bytes: u64,
-    was_read: bool,
     readers: End,
     writers: End,
     /// A FIFO's files that were opened before any writer came. They see no hang-up until one has.
@@ -200,7 +199,6 @@ impl Pipe {
 
     /// The caller is about to take so many bytes.
     pub(super) fn report_read(&self, kernel: &mut Kernel, bytes: usize) {
-        self.state.borrow_mut().was_read |= bytes > 0;
         self.state.borrow().history.on_read(kernel, self.number());
         if !kernel.plan.logs.is_empty() && bytes > 0 {
             let state = self.state.borrow();
@@ -286,11 +284,6 @@ impl Pipe {
 
     pub fn number(&self) -> u64 {
         self.channel.get().number()
-    }
-
-    /// Whether any byte has been taken out.
-    pub fn was_read(&self) -> bool {
-        self.state.borrow().was_read
     }
 
     pub fn has_writers(&self) -> bool {

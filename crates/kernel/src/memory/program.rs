@@ -14,7 +14,7 @@ use crate::filesystem::{self, Dentry};
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
 use crate::signal::{FatalSignals, Signal};
-use crate::task::Process;
+use crate::task::{InstalledProgram, Process};
 use crate::user::text_of;
 
 /// Linux tells a file's format from this much, and cuts a `#!` line there.
@@ -31,16 +31,11 @@ pub struct Program {
     pub environment: Vec<Vec<u8>>,
     /// `AT_SECURE`: whether it must distrust its environment. Known once it has its credentials.
     pub is_secure: bool,
+    pub installed: Option<Rc<InstalledProgram>>,
     /// As the caller named it.
     pub(super) path: Vec<u8>,
     pub(super) main: Binary,
     pub(super) linker: Option<Binary>,
-}
-
-impl Program {
-    pub fn first_argument(&self) -> Rc<str> {
-        String::from_utf8_lossy(&self.arguments[0]).into()
-    }
 }
 
 pub(super) struct Binary {
@@ -98,6 +93,7 @@ fn find(
     if arguments.is_empty() {
         arguments.push(Vec::new());
     }
+    let installed = dentry.input().map(|input| Rc::new(InstalledProgram::new(&input, &arguments)));
     let mut script = path.clone();
     for _ in 0..=MAX_SCRIPTS {
         let mut room = StringRoom::of_caller(kernel.process());
@@ -110,7 +106,16 @@ fn find(
             let (mut main, linker) = read_binaries(kernel, &dentry)?;
             main.file = main.file.through(Some(opened));
             let is_secure = false;
-            return Ok(Program { dentry, arguments, environment, is_secure, path, main, linker });
+            return Ok(Program {
+                dentry,
+                arguments,
+                environment,
+                is_secure,
+                installed,
+                path,
+                main,
+                linker,
+            });
         }
         let words = interpreter_line(&head).ok_or(Errno::ENOEXEC)?;
         if is_by_descriptor && kernel.process().descriptors.get(directory)?.close_on_exec {

@@ -134,6 +134,9 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
     let origin = kernel.process().origin;
     let fresh = Process::new(kernel, origin, credentials);
     let undo_list = request.has(linux::CLONE_SYSVSEM).then(|| semaphores::undo_list(kernel));
+    let mut ancestors = kernel.process().history.ancestors.clone();
+    ancestors.retain(|&ancestor| kernel.tasks.process(ancestor).is_some());
+    ancestors.push(caller_pid);
     let caller = kernel.tasks.process_mut(caller_pid).expect("the caller is live");
     let (descriptors, table_id) = match request.has(linux::CLONE_FILES) {
         true => (caller.descriptors.share(), caller.table_id),
@@ -162,7 +165,7 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
         group: caller.group,
         session: caller.session,
         program: caller.program.clone(),
-        first_argument: caller.first_argument.clone(),
+        history: caller.history.for_child(ancestors),
         is_dumpable: caller.is_dumpable,
         are_huge_pages_off: caller.are_huge_pages_off,
         personality: caller.personality,

@@ -30,20 +30,17 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
-    let stdout = kernel.process().descriptors.get(Fd(1));
-    let is_piped = stdout.is_ok_and(|stdout| kernel.files[stdout.file].is::<Pipe>());
+    thread.signals.leave_handler();
+    let streams = [Fd(0), Fd(1)].map(|fd| kernel.process().descriptors.get(fd));
+    let is_piped = streams.iter().flatten().any(|open| kernel.files[open.file].is::<Pipe>());
     let process = kernel.process();
-    process.began_piped = is_piped;
+    process.history.note_exec(program.installed.clone(), is_piped);
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
-    process.first_argument = program.first_argument();
     process.exit_signal = Some(Signal::SIGCHLD);
     (process.has_execed, process.barriers) = (true, 0);
     let command = super::site::hash_command(&program.arguments);
     (process.command, process.last_child) = (Some(command), None);
-    for child in kernel.tasks.select(|child| child.parent == pid) {
-        kernel.process_of(child).is_inherited = true;
-    }
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 

@@ -180,7 +180,7 @@ fn load_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) -> Resu
     let mut program =
         memory::prepare(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0, arguments, environment)?;
     exec::take_credentials(kernel, &mut program);
-    kernel.process().first_argument = program.first_argument();
+    kernel.process().history.installed = program.installed.clone();
     memory::load(kernel, program);
     Ok(())
 }

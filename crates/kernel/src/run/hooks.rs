@@ -40,8 +40,8 @@ impl Hooks for Kernel {
         supervisor::is_server_with_disk_error(self)
     }
 
-    fn lacks_announcer(&self) -> bool {
-        supervisor::lacks_announcer(self)
+    fn may_write_ready_line(&self) -> bool {
+        supervisor::may_write_ready_line(self)
     }
 
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
@@ -93,7 +93,7 @@ impl Hooks for Kernel {
         supervisor::on_continued(self, pid);
     }
 
-    fn on_port(&mut self, port: Port) {
+    fn on_port(&mut self, port: Option<Port>) {
         supervisor::on_port(self, port);
     }
 
@@ -120,6 +120,10 @@ impl Hooks for Kernel {
         logs::on_exit(self, status);
         supervisor::on_last_line(self, status);
         supervisor::on_exit(self, self.pid(), status);
+    }
+
+    fn on_collected(&mut self, child: Pid) {
+        supervisor::on_collected(self, child);
     }
 
     #[inline]

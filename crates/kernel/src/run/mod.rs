@@ -299,7 +299,7 @@ impl Kernel {
         self.record_parked_threads();
         self.record_unfinished_computation();
         supervisor::end_all_lines(self);
-        supervisor::judge_zombies(self);
+        supervisor::record_last_seconds(self);
         process::finish(self);
         filesystem::export(self);
         self.recorder.finish();

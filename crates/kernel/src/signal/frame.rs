@@ -67,7 +67,8 @@ pub(super) fn push(
     mask: SignalSet,
 ) -> Result<(), BadAddress> {
     let registers = kernel.context().registers;
-    let signals = &kernel.thread().signals;
+    let signals = &mut kernel.thread().signals;
+    signals.entered_handler = Some(info.signal());
     let (stack, exception) = (signals.alternate, signals.last_exception);
     let vectors = describe(kernel.cpu_state());
     let (frame_at, vectors_at) = place(&stack, &action, registers.rsp, vectors.len())?;
@@ -155,6 +156,7 @@ pub fn interrupted_registers(user: &UserMemory, stack_pointer: u64) -> Option<Re
 
 /// `rt_sigreturn`. The error is the call's: it never has a result.
 pub fn pop_frame(kernel: &mut Kernel) -> Error {
+    kernel.thread().signals.leave_handler();
     match restore(kernel) {
         Ok(()) => {}
         Err(Error::Errno(_)) => super::deliver::force(kernel, Info::kernel(Signal::SIGSEGV)),

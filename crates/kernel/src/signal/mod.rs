@@ -76,8 +76,6 @@ pub struct ProcessSignals {
     pub pending: Pending,
     /// Those that anybody but the process itself has ever sent it.
     pub from_others: SignalSet,
-    /// When its parent last sent it `SIGUSR1` or `SIGUSR2`.
-    pub prompted_at: Option<Instant>,
     /// It is a container's process 1. What would crash it still does, so that the verdict has the true cause.
     pub is_init: bool,
 }
@@ -143,9 +141,20 @@ pub struct ThreadSignals {
     claimed: Option<(Info, Action)>,
     /// Every later signal frame shows it, as on Linux.
     pub last_exception: Option<Exception>,
+    /// The signal of the handler that it has entered last, unless a handler has returned since.
+    entered_handler: Option<Signal>,
 }
 
 impl ThreadSignals {
+    /// The signal whose handler the thread is inside. To jump out of one unblocks its signal.
+    pub fn running_handler(&self) -> Option<Signal> {
+        self.entered_handler.filter(|&signal| self.mask.contains(signal))
+    }
+
+    pub fn leave_handler(&mut self) {
+        self.entered_handler = None;
+    }
+
     pub fn inherit(&self, keeps_stack: bool) -> Self {
         let alternate = if keeps_stack { self.alternate } else { SigAltStack::default() };
         Self { mask: self.mask, alternate, ..Self::default() }

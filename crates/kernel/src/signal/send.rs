@@ -70,10 +70,9 @@ fn generate(
     let taker = choose_thread(&kernel.tasks, target, signal);
     // A thread that has it blocked was chosen because it waits for it, and so takes it as it is.
     let actor = taker.filter(|&tid| !kernel.thread_of(tid).signals.mask.contains(signal));
-    let (now, process) = (kernel.now, kernel.process_of(pid));
-    if info.sender() == Some(process.parent) && [Signal::SIGUSR1, Signal::SIGUSR2].contains(&signal)
-    {
-        process.signals.prompted_at = Some(now);
+    let process = kernel.process_of(pid);
+    if let Some(sender) = info.sender().filter(|&sender| sender != pid) {
+        process.history.note_signal(sender, SignalSet::from(signal).0);
     }
     if info.sender() != Some(pid) {
         process.signals.from_others |= signal;

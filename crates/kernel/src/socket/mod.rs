@@ -166,25 +166,27 @@ pub trait Endpoint {
 impl Socket {
     pub fn bind(&self, kernel: &mut Kernel, address: &[u8]) -> Result<()> {
         self.endpoint.bind(kernel, address)?;
-        self.tell_supervisor(kernel, IPPROTO_UDP as u32, Port::Udp);
+        if let Some(port) = self.port_for(kernel, IPPROTO_UDP as u32) {
+            kernel.on_port(Some(Port::Udp(port)));
+        }
         Ok(())
     }
 
     pub fn listen(&self, kernel: &mut Kernel, backlog: u32) -> Result<()> {
         self.settle_heirs(kernel);
         self.endpoint.listen(kernel, backlog)?;
-        self.tell_supervisor(kernel, IPPROTO_TCP as u32, Port::Tcp);
+        kernel.on_port(self.port_for(kernel, IPPROTO_TCP as u32).map(Port::Tcp));
         Ok(())
     }
 
-    /// An open port may be what makes a process ready.
-    fn tell_supervisor(&self, kernel: &mut Kernel, protocol: u32, port: fn(u16) -> Port) {
-        if matches!(self.identity.family, AF_INET | AF_INET6)
-            && self.identity.protocol == protocol
-            && let [_, _, high, low, ..] = self.endpoint.name(kernel)[..]
+    /// Its port, if it is a socket of IP with this `protocol`.
+    fn port_for(&self, kernel: &Kernel, protocol: u32) -> Option<u16> {
+        if !matches!(self.identity.family, AF_INET | AF_INET6) || self.identity.protocol != protocol
         {
-            kernel.on_port(port(u16::from_be_bytes([high, low])));
+            return None;
         }
+        let [_, _, high, low, ..] = self.endpoint.name(kernel)[..] else { return None };
+        Some(u16::from_be_bytes([high, low]))
     }
 
     fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {

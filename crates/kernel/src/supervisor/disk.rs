@@ -1,9 +1,9 @@
 //! The supervisor's side of the faults of a disk: which are in force, and what they have done to whom.
 
 use linux_raw_sys::general as linux;
+use tidelock_protocol::record::{DiskError, Harm};
 use tidelock_protocol::world::{DiskFault, HostFault};
 
-use super::ending::{DiskError, Harm};
 use super::service;
 use crate::prelude::*;
 use crate::task::Owner;

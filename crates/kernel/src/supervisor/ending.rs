@@ -1,41 +1,21 @@
 //! What the trace says of the end of a process, for the verdict to judge. What then becomes of its service
 //! is the [`sequel`]'s business.
 
-use tidelock_protocol::record::{Action, Status};
-use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness};
+use tidelock_protocol::record::{Action, DiskError, GivingUp, Status};
+use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 
 use super::bus_errors::{self, ends_of_bus_error};
 use super::service::{self, record, service, view};
-use super::{barrier, daemons, readiness, sequel, state};
+use super::{barrier, daemons, facts, readiness, sequel, servers, state, stops};
 use crate::prelude::*;
 use crate::signal::Signal;
 use crate::task::Owner;
 
-/// An error that a fault of the disk has given to a call.
-#[derive(Clone, Copy)]
-pub struct DiskError {
-    pub at: Instant,
-    /// The end of that fault, or of a repair that is under way if that comes later.
-    pub fault_ends: Instant,
-    /// The worst of this error, and of those that its start has had before.
-    pub harm: Harm,
-    /// It came within the first second in which its start was free to run.
-    pub is_early: bool,
-}
-
-/// What an error of the disk has done, the least first. Only the last can have left anything half written.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Harm {
-    SawNoRoom,
-    FailedRead,
-    FailedChange,
-}
-
 /// The power fails while `pid` lives.
 pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
     super::shell::on_power_cut(kernel, pid);
+    facts::record_last_second(kernel, pid);
     if let Some(place) = kernel.supervisor.place_of(pid) {
-        daemons::judge_unawaited_children(kernel, place, pid);
         record(kernel, place, Some(pid), Action::EndedByFault);
     }
 }
@@ -50,6 +30,8 @@ pub struct Exit {
     pub leads: bool,
     /// A fault's signal accounts for it.
     pub is_struck: bool,
+    /// It was to run on, but may only be putting its server in the background.
+    pub may_be_launcher: bool,
     /// The error from the disk to which it may be the correct answer.
     pub gives_up: Option<DiskError>,
 }
@@ -62,9 +44,13 @@ impl Exit {
             (strike.told.contains(&pid) || leads && strike.is_relayed)
                 && strike.explains(status, kernel.now)
         });
+        let may_be_launcher = !is_struck
+            && !service.is_to_end(kernel.now)
+            && servers::may_be_launcher(kernel, place, pid, status);
+        let is_unexpected = leads && !plan.expects(status) && !may_be_launcher;
         let gives_up = recent_disk_error(kernel, place, pid, status)
-            .filter(|_| !is_struck && (status.is_crash() || leads && !plan.expects(status)));
-        Self { place, pid, status, leads, is_struck, gives_up }
+            .filter(|_| !is_struck && (status.is_crash() || is_unexpected));
+        Self { place, pid, status, leads, is_struck, may_be_launcher, gives_up }
     }
 }
 
@@ -72,6 +58,7 @@ impl Exit {
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     super::shell::on_exit(kernel, pid, status);
     super::upgrade::on_exit(kernel);
+    facts::record_last_second(kernel, pid);
     let place = kernel.process_of(pid).origin;
     match kernel.process_of(pid).owner {
         Owner::Order | Owner::Shell => {
@@ -81,16 +68,24 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
             if ends_of_bus_error(kernel, place, pid, status) {
                 record(kernel, place, Some(pid), Action::EndedByFault);
             } else if status.is_crash() {
-                report_failure(kernel, pid, status);
+                report_failure(kernel, place, status);
             }
             if pid == first {
                 readiness::on_probe_exit(kernel, place, pid, status);
             }
         }
         Owner::Service => {
+            servers::follow_fork(kernel, place, pid, status);
             let exit = Exit::of(kernel, place, pid, status);
+            let circumstances = facts::of_caller(kernel, status);
+            let own = view(kernel, place).0;
+            if status != Status::Exited(0) || own.start.main == Some(pid) && own.pid() != Some(pid)
+            {
+                facts::record_circumstances(kernel, pid, circumstances);
+            }
             account_for(kernel, exit);
-            daemons::on_exit(kernel, exit);
+            daemons::on_exit(kernel, exit, &circumstances);
+            stops::note_untold(kernel, exit);
             sequel::on_exit(kernel, exit);
             let start = &mut service(kernel, place).start;
             start.stopping.remove(&pid);
@@ -110,7 +105,7 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit) {
     if service(kernel, place).start.over_budget.remove(&pid) {
         super::memory::record_broken_budget(kernel, place);
-        return report_failure(kernel, pid, status);
+        return report_failure(kernel, place, status);
     }
     // A daemon may give up before its launcher has exited.
     let lost_to = recent_disk_error(kernel, place, pid, status).filter(|_| !exit.leads);
@@ -122,38 +117,18 @@ fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit
     let is_wrong = if own.pid() == Some(pid) { !is_routine } else { status.is_crash() };
     if exit.is_struck {
         record(kernel, place, Some(pid), Action::EndedByFault);
-    } else if exit.gives_up.is_some() || lost_to.is_some() && matches!(status, Status::Exited(1..))
-    {
+    } else if let Some(error) = exit.gives_up.or(lost_to.filter(|_| status != Status::Exited(0))) {
+        let (ready, is_ready) = (facts::ready_kind(kernel, place), own.progress.is_ready);
+        let giving_up = GivingUp { error, ready, is_ready, has_sent: own.start.has_sent };
         record(kernel, place, Some(pid), Action::GaveUp);
+        record(kernel, place, Some(pid), Action::HasMet(giving_up));
         if ends_of_bus_error(kernel, place, pid, status) {
             record(kernel, place, Some(pid), Action::EndedByFault);
-        } else if let Some(action) = harmless_reason(kernel, exit) {
-            record(kernel, place, Some(pid), action);
         }
+    } else if exit.may_be_launcher {
+        record(kernel, place, Some(pid), Action::MayBeLauncher);
     } else if is_wrong {
-        report_failure(kernel, pid, status);
-    }
-}
-
-/// Why a process that gives up can have done no harm, whatever it says: none of its service's calls has failed,
-/// or only reads have, before it had served anybody.
-fn harmless_reason(kernel: &Kernel, Exit { place, status, .. }: Exit) -> Option<Action> {
-    let (own, plan) = view(kernel, place);
-    let error = own.start.disk_error.filter(|_| matches!(status, Status::Exited(_)))?;
-    // Otherwise it has gone on, with a disk that works.
-    let is_prompt =
-        kernel.now <= error.fault_ends || own.start.holds.last_second_began(kernel.now) <= error.at;
-    let is_new = error.is_early && !own.start.has_sent;
-    let is_starting = match &plan.lifecycle.ready {
-        Readiness::Started => is_new,
-        // Many servers listen before they load their data.
-        Readiness::Port(_) => is_new || !own.progress.is_ready,
-        sign => sign.is_shown() && !own.progress.is_ready,
-    };
-    match error.harm {
-        Harm::SawNoRoom if is_prompt => Some(Action::SeesNoRoom),
-        Harm::FailedRead if is_prompt && is_starting => Some(Action::RefusesToStart),
-        _ => None,
+        report_failure(kernel, place, status);
     }
 }
 
@@ -171,18 +146,12 @@ pub fn recent_disk_error(
     (is_answer && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR).then_some(error)
 }
 
-/// Lets the run end at this failure, unless the scenario may allow it. Only the verdict can tell that.
-pub fn report_failure(kernel: &mut Kernel, pid: Pid, status: Status) {
-    if !may_be_allowed(kernel, pid, status) {
+/// Lets the run end at this failure, unless only the verdict can tell whether a process may end like this.
+fn report_failure(kernel: &mut Kernel, place: u32, status: Status) {
+    let mut statuses = kernel.plan.allowed_ends.iter().map(|end| end.status);
+    let is_tolerated = statuses.any(|tolerated| tolerated.is_none_or(|only| only == status))
+        || !status.is_crash() && super::container::retries::is_job(kernel, place);
+    if !is_tolerated {
         barrier::report_failure(kernel);
     }
-}
-
-pub fn may_be_allowed(kernel: &mut Kernel, pid: Pid, status: Status) -> bool {
-    let process = kernel.process_of(pid);
-    let (program, place) = (process.program.clone(), process.origin);
-    let names = [&*program, &view(kernel, place).1.path].map(service::file_name);
-    let mut allowed = kernel.plan.allowed_ends.iter();
-    allowed.any(|end| names.iter().any(|name| end.covers(name, status)))
-        || !status.is_crash() && super::container::retries::is_job(kernel, place)
 }

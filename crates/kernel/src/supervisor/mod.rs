@@ -3,7 +3,7 @@
 //! Each process of the scenario is a [`Service`], which alone knows whether it is due, held down,
 //! finished or to be started again. A fault never starts a process: it holds one down for a while,
 //! and [`reconcile`] starts whatever should be running and isn't. So faults may overlap in any way.
-//! Each [`state`] that a service enters goes into the trace, as does the cause of each [`ending`].
+//! Each [`state`] that a service enters goes into the trace, as do the [`facts`] of each [`ending`], which the verdict judges.
 //!
 //! The supervisor stands outside the simulated machine, and outlasts its power cuts. It acts from
 //! one timer, when no thread is running. The rest of the kernel tells it of exits, output and ports,
@@ -18,6 +18,7 @@ mod container;
 mod daemons;
 mod disk;
 mod ending;
+mod facts;
 mod family;
 mod faults;
 mod fork;
@@ -29,9 +30,9 @@ mod lines;
 mod memory;
 pub mod notice;
 pub mod orders;
-mod piped_signs;
 mod readiness;
 mod sequel;
+mod servers;
 mod service;
 mod sharers;
 pub mod shell;
@@ -46,9 +47,9 @@ use tidelock_protocol::world::strike::Strike;
 
 pub use self::amendments::amend_plan;
 pub use self::bus_errors::note_bus_error;
-pub use self::daemons::judge_zombies;
 pub use self::disk::{disk_faults, is_server_with_disk_error, note_disk_error, note_disk_wait};
 pub use self::ending::{on_exit, on_power_cut};
+pub use self::facts::{on_collected, record_last_seconds};
 use self::faults::Faults;
 pub use self::faults::enqueue;
 pub use self::healing::is_quiet;
@@ -58,8 +59,8 @@ pub use self::lines::{
 };
 pub use self::memory::on_memory_growth;
 pub use self::notice::receive;
-pub use self::piped_signs::lacks_announcer;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
+pub use self::servers::may_write_ready_line;
 use self::service::Service;
 pub use self::sharers::tell_sharers;
 pub use self::strikes::on_continued;

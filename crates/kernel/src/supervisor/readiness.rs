@@ -9,7 +9,7 @@ use tidelock_protocol::record::{Action, State, Status};
 use tidelock_protocol::world::lifecycle::{Meaning, Port, Probe, Readiness};
 
 use super::service::{self, Phase, view};
-use super::{Supervisor, barrier, container, state};
+use super::{Supervisor, barrier, container, servers, state};
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
@@ -152,14 +152,9 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
     wake_waiters(kernel, place);
 }
 
-/// The caller has printed the sign of its service. A `tee` only passes another's sign on.
+/// The caller has printed the sign of its service.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
-    super::piped_signs::on_print(kernel, place);
-    let input = super::family::pipe_at(kernel, kernel.pid(), Fd(0));
-    if !input.is_some_and(|pipe| pipe.has_writers() && pipe.was_read()) {
-        super::daemons::note_server(kernel, place, kernel.pid());
-        super::daemons::note_sign(kernel, place, kernel.pid());
-    }
+    servers::on_ready_line(kernel, place);
     if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
     }
@@ -172,6 +167,7 @@ pub fn may_repeat_sign(kernel: &Kernel, place: u32) -> bool {
 }
 
 pub fn on_sign_in_file(kernel: &mut Kernel, file: u64, place: u32) {
+    servers::on_ready_line(kernel, place);
     let starts = progress(kernel, place).starts;
     kernel.supervisor.signed_files.entry((file, place)).or_insert(starts);
 }
@@ -220,15 +216,11 @@ pub fn observe(kernel: &mut Kernel, place: u32, sign: &Readiness) {
     }
 }
 
-/// The caller has begun to listen on a TCP port, or has bound a UDP port.
-pub fn on_port(kernel: &mut Kernel, port: Port) {
+/// The caller has bound a UDP port, or has begun to listen: on a TCP port, or on a socket that has none.
+pub fn on_port(kernel: &mut Kernel, port: Option<Port>) {
     let place = kernel.process().origin;
-    if kernel.process().owner == Owner::Service {
-        super::daemons::note_listener(kernel, place);
-        if view(kernel, place).1.lifecycle.ready == Readiness::Port(port) {
-            super::daemons::note_sign(kernel, place, kernel.pid());
-            become_ready(kernel, place);
-        }
+    if kernel.process().owner == Owner::Service && servers::on_listen(kernel, place, port) {
+        become_ready(kernel, place);
     }
 }
 
@@ -270,7 +262,7 @@ pub fn on_probe_exit(kernel: &mut Kernel, place: u32, ended: Pid, status: Status
     if matches!(progress(kernel, place).probe, Probing::Running { pid, .. } if pid == ended) {
         progress(kernel, place).probe = Probing::Idle;
         if status == Status::Exited(0) {
-            super::daemons::note_probed(kernel, place);
+            servers::on_probe_passed(kernel, place);
             become_ready(kernel, place);
         }
     }

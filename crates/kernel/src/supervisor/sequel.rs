@@ -4,11 +4,11 @@
 //! shutdown, all who were signalled are [awaited](Phase::Ending) first. Then [`end_start`] alone chooses the next
 //! phase, by the [`Reason`] and the restart policy. Nothing here asks whether anybody is blamed.
 
-use tidelock_protocol::record::{Action, Hold, State, Status, Wait};
+use tidelock_protocol::record::{Action, DiskError, Hold, State, Status, Wait};
 use tidelock_protocol::world::lifecycle::{Readiness, Restart, Runs};
 
 use super::container::retries;
-use super::ending::{DiskError, Exit, recent_disk_error};
+use super::ending::{Exit, recent_disk_error};
 use super::service::{Phase, record, service, view};
 use super::strikes::Strike;
 use super::{family, readiness, stops};
@@ -91,7 +91,7 @@ fn hand_over(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit, 
 }
 
 /// A leader ends, and nobody has asked it to. Unless something has failed, the daemons that it leaves go on.
-fn end_by_itself(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
+fn end_by_itself(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit) {
     let (own, plan) = view(kernel, place);
     let (is_main, runs_once) = (own.pid() == Some(pid), plan.lifecycle.runs == Runs::Once);
     let its_outcome = match status {
@@ -101,15 +101,21 @@ fn end_by_itself(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
     };
     // A launcher that has lost its daemon makes the same calls as a step that has put up with a failure.
     let error = match is_main {
-        true => own.start.lost_child_to.filter(|_| its_outcome == Outcome::Expected),
+        true => own
+            .start
+            .lost_child_to
+            .filter(|_| its_outcome == Outcome::Expected || exit.may_be_launcher),
         false => recent_disk_error(kernel, place, pid, status),
     };
     if let Some(error) = error.filter(|_| !runs_once) {
         return end_start(kernel, place, Reason::Disk(error), Some(pid));
     }
     let outcome = own.start.outcome.max(its_outcome);
-    // A server that is always to run again is no launcher, whatever it leaves behind.
-    let is_server = is_main && plan.lifecycle.always_restarts() && plan.expected == Status::Running;
+    // A server that is always to run again doesn't wait for the helpers that it leaves behind.
+    let is_server = is_main
+        && !exit.may_be_launcher
+        && plan.lifecycle.always_restarts()
+        && plan.expected == Status::Running;
     let is_container = plan.lifecycle.container.is_some();
     let daemons = match runs_once || is_server || is_container || outcome == Outcome::Failure {
         true => Vec::new(),

@@ -2,12 +2,10 @@
 //!
 //! Each start has a [`family`], which faults may [strike](super::strikes), and is ended by its [`sequel`].
 
-use tidelock_protocol::record::{Action, Event, Hold, State};
+use tidelock_protocol::record::{Action, DiskError, Event, Hold, State};
 use tidelock_protocol::world::ProcessPlan;
 use tidelock_protocol::world::lifecycle::Runs;
 
-use super::daemons::FailedChild;
-use super::ending::DiskError;
 use super::family::{self, Drain};
 use super::holds::Holds;
 use super::readiness::{self, Progress};
@@ -16,7 +14,7 @@ use super::strikes::Strike;
 use super::{barrier, state};
 use crate::prelude::*;
 use crate::process;
-use crate::signal::{Signal, SignalSet};
+use crate::signal::Signal;
 
 #[derive(Default)]
 pub struct Service {
@@ -55,19 +53,12 @@ pub struct Start {
     pub awaited: BTreeSet<Pid>,
     /// Those of them that read a pipe, and get this signal only once the others have ended.
     pub deferred: BTreeMap<Pid, u8>,
-    /// Those whose shell has died of a request to end while the service was to end, and so hasn't passed it on.
+    /// Those whose parent has died of a request to end while the service was to end, and so hasn't passed it on.
     pub untold: BTreeSet<Pid>,
-    /// Those that have listened on a port or printed the sign of readiness, and their ancestors.
+    /// Those that have listened or written the line of `ready`, and their ancestors.
     pub servers: BTreeSet<Pid>,
-    /// The same for ports alone.
-    pub listeners: BTreeSet<Pid>,
-    /// The first living process that has given the sign of readiness.
-    pub announcer: Option<Pid>,
-    /// A program that listens has given the sign, so any other listener is only beside the server.
-    pub has_named_listener: bool,
-    pub piped_signs: super::piped_signs::PipedSigns,
-    /// The parent of one that has failed, unless that is a shell, and when it did.
-    pub bereaved: Option<(Pid, Instant)>,
+    /// Its [main process](super::servers), which may have ended.
+    pub main: Option<Pid>,
     /// A daemon has failed, and no server has come up since.
     pub has_lost_daemon: bool,
     pub drain: Option<Drain>,
@@ -79,12 +70,6 @@ pub struct Start {
     pub elders: Vec<Pid>,
     /// The processes that were sent the shutdown signal, and have not ended.
     pub stopping: BTreeSet<Pid>,
-    /// Those of the family whose parent has ended, and when it did.
-    pub orphaned: BTreeMap<Pid, Instant>,
-    /// The signals that others had sent to each of those by then.
-    pub signalled_before: BTreeMap<Pid, SignalSet>,
-    /// Those that have exited with a failure while their parent lived. Some have been waited for since.
-    pub failed_children: BTreeMap<Pid, FailedChild>,
     /// The latest injected disk error that any of the family has had.
     pub disk_error: Option<DiskError>,
     /// The same, if a descendant has ended soon after it.

@@ -5,7 +5,7 @@ use tidelock_protocol::record::Status;
 use super::ending::Exit;
 use super::family;
 use super::sequel::{Reason, end_start};
-use super::service::{Phase, service, view};
+use super::service::{Phase, Start, service, view};
 use super::strikes::{Strike, asks_to_end};
 use crate::prelude::*;
 
@@ -41,6 +41,18 @@ pub fn on_answer(kernel: &mut Kernel, exit @ Exit { place, pid, .. }: Exit, stri
         end_start(kernel, place, Reason::Stop { ends_outage }, Some(pid));
     } else if own.start.awaited.iter().eq(own.start.deferred.keys()) {
         family::begin_drain(kernel, place, Some(pid));
+    }
+}
+
+/// A process that dies of a request to end while its service is to end can't pass that on, as the shell below `su`
+/// can't. But a script that ends a subshell of its own, such as a loop, doesn't mean to end the job of that.
+pub fn note_untold(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
+    let drops_request = matches!(status, Status::Signalled(signal) if asks_to_end(signal));
+    if drops_request && view(kernel, place).0.is_to_end(kernel.now) {
+        let has_execed = kernel.process_of(pid).has_execed;
+        let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
+        let Start { untold, servers, .. } = &mut service(kernel, place).start;
+        untold.extend(children.iter().filter(|child| has_execed || servers.contains(child)));
     }
 }
 

@@ -40,7 +40,7 @@ pub fn asks_to_end(signal: u8) -> bool {
 
 /// Whether a process with this `status` has died of `signal`, or says so of its child, as a shell does.
 pub fn dies_of(status: Status, signal: u8) -> bool {
-    [Status::Signalled(signal), Status::Exited(128 + signal)].contains(&status)
+    status.fatal_signal() == Some(signal)
 }
 
 impl Strike {

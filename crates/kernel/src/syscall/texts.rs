@@ -3,9 +3,10 @@
 //! may be a sign of readiness on its way to a relay.
 
 use super::transfer::Direction;
-use crate::file::{Output, Pipe, Transfer};
+use crate::file::{Output, Pipe, Transfer, terminal};
 use crate::hooks::Destination;
 use crate::prelude::*;
+use crate::socket::Socket;
 use crate::user::UserMemory;
 
 const STDOUT: Fd = Fd(1);
@@ -17,7 +18,14 @@ pub fn may_matter(kernel: &mut Kernel, (fd, file): (Fd, FileId)) -> bool {
     is_stderr(kernel, (fd, file))
         || kernel.plan.has_history_check
         || fd == STDOUT && kernel.is_server_with_disk_error()
-        || kernel.lacks_announcer() && kernel.files[file].is::<Pipe>()
+        || kernel.may_write_ready_line() && may_be_relayed(kernel, (fd, file))
+}
+
+/// Whether the file is a pipe, or a socket or a terminal that stands in for one.
+fn may_be_relayed(kernel: &Kernel, (fd, file): (Fd, FileId)) -> bool {
+    kernel.files[file].is::<Pipe>()
+        || [STDOUT, STDERR].contains(&fd)
+            && (kernel.files[file].is::<Socket>() || terminal::path_of(kernel, file).is_some())
 }
 
 /// A copy of descriptor 2 counts too, as glibc's `perror` makes one if that is a terminal. But what goes to
@@ -46,14 +54,12 @@ pub fn follow_write(
         _ => offered_bytes - transfer.buffer.remaining(),
     };
     let is_stderr = is_stderr(kernel, (fd, file));
-    kernel.process().has_written_stderr |= is_stderr;
     let open = &kernel.files[file];
     let regular = open.dentry.as_ref().and_then(|dentry| dentry.regular());
     if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {
         return outcome;
     }
-    let pipe = open.object_as::<Pipe>().map(|pipe| pipe.number());
-    let is_pipe = pipe.is_some();
+    let is_pipe = open.is::<Pipe>();
     if kernel.plan.has_history_check && regular.is_none() && !is_pipe {
         offered.overhear_as(kernel, bytes, Destination::Elsewhere(file));
     }
@@ -62,8 +68,8 @@ pub fn follow_write(
     } else if fd == STDOUT && is_pipe && kernel.is_server_with_disk_error() {
         offered.overhear_as(kernel, bytes, Destination::PipedStdout);
     }
-    if let Some(pipe) = pipe.filter(|_| kernel.lacks_announcer()) {
-        offered.overhear_as(kernel, bytes, Destination::Pipe(pipe));
+    if kernel.may_write_ready_line() && may_be_relayed(kernel, (fd, file)) {
+        offered.overhear_as(kernel, bytes, Destination::Relay(file));
     }
     outcome
 }

@@ -83,6 +83,9 @@ fn attempt(
         Read => (Some(file), None),
         Write => (None, Some(file)),
     };
+    if ends.1.is_some() {
+        kernel.process().history.deeds.has_written = true;
+    }
     let outcome = transfers::with_delays(kernel, ends, |kernel| match direction {
         Read => object.read(kernel, file, transfer),
         Write if texts::may_matter(kernel, (fd, file)) => {

@@ -186,6 +186,7 @@ fn collect(kernel: &mut Kernel, pid: Pid, change: Change, options: u32) -> Child
         kernel.process_of(pid).unreported = None;
         if kernel.process_of(pid).is_zombie() {
             kernel.process().children += used;
+            kernel.on_collected(pid);
             process::reap(kernel, pid);
         }
     }

@@ -8,6 +8,7 @@ mod clocks;
 mod credentials;
 mod descriptors;
 pub mod futex;
+mod history;
 mod init;
 pub mod keyrings;
 mod limits;
@@ -23,8 +24,9 @@ use crate::schedule::Scheduler;
 
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
+pub use history::{History, InstalledProgram};
 pub use limits::{Limit, Limits};
-pub use process::{Change, ChildEnd, InputRead, Life, Notes, Owner, Process};
+pub use process::{Change, InputRead, Life, Notes, Owner, Process};
 pub use thread::{Inspection, Name, Scheduling, Thread};
 pub use usage::Usage;
 

@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general as linux;
 
-use super::{Credentials, Descriptors, Limits, Thread};
+use super::{Credentials, Descriptors, History, Limits, Thread};
 use crate::prelude::*;
 use crate::signal::timer::Timers;
 use crate::signal::{ProcessSignals, Signal};
@@ -52,8 +52,6 @@ pub struct Process {
 
     /// The path by which the program was started.
     pub program: Rc<str>,
-    /// For a script, that is its interpreter.
-    pub first_argument: Rc<str>,
     /// On the monotonic clock.
     pub started: Span,
     /// What its threads and programs that have ended have used.
@@ -67,14 +65,7 @@ pub struct Process {
     pub hung_up_foreground: Option<Pid>,
     pub notes: Notes,
     pub has_execed: bool,
-    /// Its parent has since become another program than the one that made it.
-    pub is_inherited: bool,
-    /// Its stdout was a pipe at its latest `exec`.
-    pub began_piped: bool,
-    pub has_written_stderr: bool,
-    pub last_child_end: ChildEnd,
-    /// Since its own input ended, a child such as `grep` has found nothing in a pipe.
-    pub had_empty_sieve: bool,
+    pub history: History,
     /// A hash of the arguments with which it has execed.
     pub command: Option<u64>,
     /// When a child last ended, and the command that it stands for.
@@ -128,15 +119,6 @@ pub enum Change {
     Continued,
 }
 
-/// How a child has ended, whose status a subshell may pass on.
-#[derive(Clone, Copy)]
-pub enum ChildEnd {
-    Success,
-    /// This exit status only says "no", or "time is up".
-    Answer(u8),
-    Failure,
-}
-
 /// A process's latest read of one of the run's inputs.
 #[derive(Clone)]
 pub struct InputRead {
@@ -184,7 +166,6 @@ impl Process {
             stalled_until: Instant::ZERO,
             unreported: None,
             program: Rc::default(),
-            first_argument: Rc::default(),
             started: kernel.clock(Clock::Monotonic),
             ended: Default::default(),
             children: Default::default(),
@@ -198,11 +179,7 @@ impl Process {
                 login_uid: u32::MAX,
             },
             has_execed: false,
-            is_inherited: false,
-            began_piped: false,
-            has_written_stderr: false,
-            last_child_end: ChildEnd::Success,
-            had_empty_sieve: false,
+            history: History::default(),
             command: None,
             last_child: None,
             is_subreaper: false,

@@ -4,6 +4,7 @@
 //! The chunks are a pure function of the sequence. One ends when it is full, and never at a horizon.
 
 mod chunk;
+mod circumstances;
 mod counts;
 mod decode;
 mod encode;
@@ -21,6 +22,9 @@ use core::fmt;
 use serde::{Deserialize, Serialize, Serializer};
 
 pub use self::chunk::{Chunk, Column, Frame, Header, Label};
+pub use self::circumstances::{
+    Circumstances, Deeds, DiskError, GivingUp, Harm, ReadyKind, Senders, Stage,
+};
 pub use self::counts::Counts;
 pub use self::decode::{Decoded, Decoder};
 pub use self::encode::Encoder;
@@ -408,6 +412,16 @@ pub enum Event<'a> {
     PacketKept {
         source: HostId,
         sequence: u64,
+    },
+    /// Comes before the end of a service's process that fails, or that is a [main process](Action::BecomesMain).
+    Ending {
+        process: u32,
+        circumstances: Circumstances,
+        /// The path of the input that is its program, or nothing if a guest has made or changed that file.
+        input: &'a str,
+        /// With an `input`, the file names of its first two arguments.
+        #[serde(borrow)]
+        names: [&'a str; 2],
     },
     /// The stack gets a packet that was kept.
     PacketReleased {

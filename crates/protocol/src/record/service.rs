@@ -5,6 +5,7 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::{GivingUp, Harm};
 use crate::Instant;
 use crate::world::container::ProbeRole;
 
@@ -21,10 +22,17 @@ pub enum Action {
     /// The process, whose end is recorded next, ends soon after an error from a fault of the disk.
     /// With [`Self::EndedByFault`] too, it ends of the `SIGBUS` which that fault has raised.
     GaveUp,
+    /// Comes with [`Self::GaveUp`], and says what its start had met and done by then.
+    HasMet(GivingUp),
     /// The process, whose end is recorded next, is to be started again by its restart policy.
     WillRestart,
-    /// The daemon fails, and no parent will see that. Its end is recorded next, unless it came before its parent's.
-    FailsUnseen,
+    /// The process has waited for this child, which had failed.
+    Collects(u32),
+    /// This descendant holds the port of `ready`, or was the first to write its line. With any other kind of
+    /// `ready`, it is the latest to listen.
+    BecomesMain,
+    /// The process that was to run on exits with 0, and one of the daemons that it leaves is or may become its server.
+    MayBeLauncher,
     /// The sign that is recorded next may be the copy of an old one, which somebody has read from a file.
     MayRepeatSign,
     /// The process that the scenario started ends as expected, or a daemon ends, and so many run on.
@@ -35,10 +43,6 @@ pub enum Action {
     BreaksBudget,
     /// With [`Self::BreaksBudget`]: the pages that it is known to have touched are within that limit.
     MayFitBudget,
-    /// The process that gives up has only been shown a full disk. No call of its start has failed.
-    SeesNoRoom,
-    /// The process that gives up is not ready yet, and only reads of its start have failed.
-    RefusesToStart,
     /// A container's probe has succeeded, for the first time in this start.
     PassesProbe(ProbeRole),
     /// It has failed so often that the container's engine gives this start up.
@@ -119,7 +123,9 @@ impl fmt::Display for Action {
             Self::TakesOver => "hands over to this successor",
             Self::EndedByFault => "ends because of a fault",
             Self::GaveUp => "gives up after an error of the disk",
-            Self::FailsUnseen => "loses a daemon",
+            Self::Collects(child) => return write!(f, "collects the failure of {child}"),
+            Self::BecomesMain => "takes this for its main process",
+            Self::MayBeLauncher => "may have put its server in the background",
             Self::LeavesDaemons(0) => "leaves no daemon",
             Self::LeavesDaemons(1) => "leaves a daemon",
             Self::LeavesDaemons(count) => return write!(f, "leaves {count} daemons"),
@@ -128,8 +134,11 @@ impl fmt::Display for Action {
             }
             Self::BreaksBudget => "loses a process to its budget of memory",
             Self::MayFitBudget => "may not have touched all the memory that is held against it",
-            Self::SeesNoRoom => "gives up before any call has failed",
-            Self::RefusesToStart => "gives up before it is ready, and only reads have failed",
+            Self::HasMet(giving_up) => match giving_up.error.harm {
+                Harm::SawNoRoom => "has only been shown a full disk",
+                Harm::FailedRead => "has only had reads fail",
+                Harm::FailedChange => "has had a change to the disk fail",
+            },
             Self::PassesProbe(role) => return write!(f, "passes its {}", role.name()),
             Self::FailsProbe(role) => return write!(f, "fails its {}", role.name()),
             Self::WillRestart => "will be restarted",

@@ -183,6 +183,11 @@ impl Scan {
         self.host.syscalls = self.summary.counts.syscalls;
         let planned = self.summary.processes.iter().map(|it| (it.label(), it.end.as_ref()));
         let crashed = self.summary.descendants.iter();
+        let crashed = crashed.filter(|child| {
+            child.end.status.is_crash()
+                || child.collection.is_none()
+                || child.end.circumstances.is_some_and(|facts| facts.is_server())
+        });
         let crashed =
             crashed.map(|child| (format!("{}.{}", child.end.program, child.id), Some(&child.end)));
         let described = planned.chain(crashed).map(|(label, end)| match end {

@@ -8,6 +8,7 @@ use tidelock_protocol::record::Status;
 use tidelock_scenario::{Allow, EndFacts, FinalState, ReportFacts};
 use tidelock_trace::Failure;
 
+use super::judgement::Doubt;
 use super::unlisted::{self, Unlisted};
 use super::{Contract, Ending, Role};
 use crate::cause::{self, LAST_MOMENT};
@@ -145,7 +146,7 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     allow.dedup();
     let stays_down = match role {
         Role::Leader { planned, .. } => planned.expected == Status::Running,
-        Role::Daemon { .. } => true,
+        Role::Descendant { doubt, .. } => doubt != Some(Doubt::Collected),
         Role::Child => false,
     };
     let mut failure = Failure { allow, ..Failure::new(None, Some(end.at), text, signature) };
@@ -153,6 +154,11 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
         failure = failure.undecided();
         failure.text +=
             "\n  that could not be decided: it had mapped more, but may have touched less";
+    }
+    // A process that dies with a report has failed, whoever it was.
+    if let (Role::Descendant { doubt: Some(doubt), .. }, true) = (role, reports.is_empty()) {
+        failure = failure.undecided();
+        write!(failure.text, "\n  that could not be decided: {}", explain(doubt)).ok();
     }
     Finding {
         failure,
@@ -165,6 +171,15 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     }
 }
 
+fn explain(doubt: Doubt) -> &'static str {
+    match doubt {
+        Doubt::SignalledHolder => "it held the port of `ready`, but may be answering a signal",
+        Doubt::Server => "it had listened or written the line of `ready`, so it may be the server",
+        Doubt::Uncollected => "no parent collected that status",
+        Doubt::Collected => "its parent collected that status, and `strict_children` is set",
+    }
+}
+
 fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
     let Ending { id, role, end, .. } = ending;
     let what = match role {
@@ -174,8 +189,10 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         Role::Leader { started_as, planned, .. } => {
             wrong_state(&format!("{started_as}.{id}"), end.status, planned)
         }
-        Role::Daemon { .. } => format!("the daemon {}.{id}: {}", end.program, end.status),
-        Role::Child => format!("{}.{id}: {}", end.program, end.status),
+        Role::Descendant { is_below_script: false, .. } => {
+            format!("the daemon {}.{id}: {}", end.program, end.status)
+        }
+        Role::Descendant { .. } | Role::Child => format!("{}.{id}: {}", end.program, end.status),
     };
     what + match objection {
         _ if end.breaks_budget => "; it has broken its `memory_limit`",

@@ -137,7 +137,7 @@ impl<'a> Conduct<'a> {
                     && next_ends.clone().any(|ending| {
                         ending.id == report.process
                             && gives_up(ending)
-                            && (ending.end.refuses_to_start
+                            && (ending.refuses_to_start()
                                 || self.logs_error_with(report, ending, file))
                     })
             };

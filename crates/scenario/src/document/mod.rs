@@ -401,6 +401,8 @@ with_settings! {
         may_crash: Vec<String>,
         /// A short form of `allow`: each text is the `report` of an entry.
         harmless_reports: Vec<LinePart>,
+        /// Asks about each failure of a child, even if its parent collects the status, as in `client | tee log`.
+        strict_children: bool,
         // A range varies the ids between hosts and seeds. Off because scripts for Shadow open
         // `NAME.1000.stdout`. Set it if programs take their id for a random number. Gain not
         // measured. See journal/reboots.md.

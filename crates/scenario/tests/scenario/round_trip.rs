@@ -48,6 +48,7 @@ const SETTINGS: &str = "
     allow: [] | allow: [{ program: a, exit: 1, says: 'no' }, { signal: SIGABRT, after: disk_error }]
     may_crash: [] | may_crash: ['*']
     harmless_reports: [KeyError]
+    strict_children: true
     first_pid: 3000..9000";
 
 const PROCESS: &str = r#"

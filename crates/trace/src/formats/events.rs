@@ -83,6 +83,8 @@ fn action_words(action: &Value<'_>) -> String {
         ("CrashAllowed", _) => "is allowed to crash",
         ("WillRestart", _) => "will be restarted",
         ("FailsUnseen", _) => "loses a daemon",
+        ("SeesNoRoom", _) => "gives up before any call has failed",
+        ("RefusesToStart", _) => "gives up before it is ready, and only reads have failed",
         ("LeavesDaemons", Value::Unsigned(0)) => "leaves no daemon",
         ("LeavesDaemons", Value::Unsigned(1)) => "leaves a daemon",
         ("LeavesDaemons", count) => return format!("leaves {count} daemons"),

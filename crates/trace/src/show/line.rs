@@ -160,6 +160,9 @@ impl Line<'_> {
                 let place = place.unwrap_or_default().escape_debug();
                 write!(f, "{who} --- computes at {place}, so its host is counted from here on ---")
             }
+            Event::Ending { process, circumstances, .. } => {
+                write!(f, "[{process}] --- ends in {circumstances:?} ---")
+            }
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")
             }

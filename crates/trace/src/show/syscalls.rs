@@ -244,6 +244,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::LogUnopened { .. }
             | Event::Shared { .. }
             | Event::ExitSite { .. }
+            | Event::Ending { .. }
             | Event::Accessed { .. },
         )
         | Record::Sent(_)

@@ -1,3 +1,3 @@
 gravity: 2
 kind: false pass
-summary: "A script such as \"server; cleanup\" passes though the server has exited with a failure and no report, unless the scenario's sign of ready shows which program is the server."
+summary: "A script such as \"server; cleanup\" passes though its program has exited with a failure, if that never listened or wrote the line of ready. It makes the same calls as a test that may fail, so the summary only names it, unless strict_children is set."

@@ -1,6 +1,6 @@
 #!/bin/bash
 # What goes wrong: a script goes on after its server has exited with 3, and the run passes.
-# The cause: with no sign of `ready`, nothing tells the server from a command that may fail, as in `test-for-feature; server`.
+# The cause: it neither listens nor writes a line of `ready`, so nothing tells it from a command that may fail, as in `test-for-feature; server`.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"
 
 scenario() {

@@ -16,16 +16,14 @@ mod syslog;
 mod tests;
 mod unflushed;
 
-use core::ops::RangeInclusive;
-
-use tidelock_protocol::record::{Action, Event, Status, Stream};
-use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
+use tidelock_protocol::record::{Event, Status, Stream};
+use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 
 use self::passage::Passage;
 pub use self::reader::Words;
 use self::reader::{Finding, PathOf, Reader, Source, Writer};
 pub use self::unflushed::before_call as note_unflushed_text;
-use super::{barrier, piped_signs, readiness, service};
+use super::{barrier, readiness, servers, service};
 use crate::chaos;
 use crate::hooks::Destination;
 use crate::prelude::*;
@@ -49,8 +47,6 @@ pub struct Lines {
     /// The processes of which the trace says that they have written a stray line of a history.
     strays: BTreeSet<Pid>,
     unflushed: unflushed::Unflushed,
-    /// By the place of each service, what may yet turn out to be the last words of a daemon.
-    set_aside: BTreeMap<u32, Vec<Words>>,
 }
 
 /// The caller has written `bytes` to the `stream` that the trace files under `process`.
@@ -163,7 +159,7 @@ fn record_vain_wait(kernel: &mut Kernel, Pid(process): Pid) {
 }
 
 /// The caller's process is ending. The verdict may ask what its service has just said, unless this is only
-/// the success that the scenario expects, or a child's exit that follows no error of the disk.
+/// a child's success, or the success that the scenario expects.
 pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let (process, place) = (kernel.pid(), kernel.process().origin);
     let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
@@ -175,16 +171,10 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     }
     let is_child = kernel.process().parent != Pid::INIT;
     let (service, plan) = service::view(kernel, place);
-    let is_plain =
-        status == Status::Exited(0) && plan.expects(status) && service.start.disk_error.is_none();
-    let may_give_up = matches!(status, Status::Exited(1..))
-        && super::ending::recent_disk_error(kernel, place, process, status).is_some();
-    if status.is_crash()
-        || may_give_up
-        || !is_child && !is_plain && kernel.process().owner == Owner::Service
-    {
-        record_last_second(kernel, place, began);
-        record_words(kernel, place, began..=kernel.now);
+    let is_plain = status == Status::Exited(0)
+        && (is_child || plan.expects(status) && service.start.disk_error.is_none());
+    if status.is_crash() || !is_plain && kernel.process().owner == Owner::Service {
+        record_words(kernel, place, began);
     }
 }
 
@@ -197,28 +187,11 @@ pub fn end_all_lines(kernel: &mut Kernel) {
     }
 }
 
-/// Records when the caller's last second `began`, if faults have stretched it.
-pub fn record_last_second(kernel: &mut Kernel, place: u32, began: Instant) {
-    if began + LAST_WORDS_SPAN < kernel.now {
-        service::record(kernel, place, Some(kernel.pid()), Action::LastSecondBegan(began));
-    }
-}
-
-/// Takes what the service has written, other than to its output, from `began` on, before the reader forgets it.
-pub fn set_words_aside(kernel: &mut Kernel, place: u32, began: Instant) -> &mut Vec<Words> {
+/// Records what the service has written since its last second `began`, and the trace still lacks.
+fn record_words(kernel: &mut Kernel, place: u32, began: Instant) {
     let reader = kernel.supervisor.lines.reader.as_mut();
-    let news = reader.map(|reader| reader.take_last_words(place, began));
-    let words = kernel.supervisor.lines.set_aside.entry(place).or_default();
-    words.extend(news.unwrap_or_default());
-    words
-}
-
-/// Records those words of this `second` that the trace still lacks.
-pub fn record_words(kernel: &mut Kernel, place: u32, second: RangeInclusive<Instant>) {
-    let words = set_words_aside(kernel, place, *second.start());
-    for Words { at: since, writer: Pid(process), text, unlisted } in
-        Vec::from_iter(words.extract_if(.., |words| second.contains(&words.at)))
-    {
+    let words = reader.map(|reader| reader.take_last_words(place, began));
+    for Words { at: since, writer: Pid(process), text, unlisted } in words.unwrap_or_default() {
         kernel.record_event(Event::Said { process, since, bytes: &text, unlisted: &unlisted });
     }
 }
@@ -241,7 +214,7 @@ fn act_on(kernel: &mut Kernel, finding: Finding) {
     match finding {
         Finding::Watched(meaning) => set_off(kernel, meaning),
         Finding::Sign { file, place } => readiness::on_sign_in_file(kernel, file, place),
-        Finding::PipedSign { pipe, place } => piped_signs::on_write(kernel, place, pipe),
+        Finding::RelayedSign { place } => servers::on_ready_line(kernel, place),
         Finding::StrayHistory(source, line) => record_stray(kernel, source, &line),
         Finding::Passage(passage, source) => record_passage(kernel, &passage, source),
     }

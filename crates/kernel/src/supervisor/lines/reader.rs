@@ -63,9 +63,8 @@ pub enum Finding {
         file: u64,
         place: u32,
     },
-    /// The same for the pipe with this number.
-    PipedSign {
-        pipe: u64,
+    /// The same for a pipe, or what stands in for one.
+    RelayedSign {
         place: u32,
     },
     /// A line of a history has gone where no check looks.
@@ -109,17 +108,17 @@ impl Source {
 
     /// What goes to a log was searched on its way to the file, or to syslog.
     pub fn may_have_reports(self) -> bool {
-        use Destination::{Elsewhere, Pipe, PipedStdout};
+        use Destination::{Elsewhere, PipedStdout, Relay};
         !matches!(
             self,
             Self::Traced(_, Stream::Log | Stream::Assertions)
-                | Self::Untraced(_, Elsewhere(_) | PipedStdout | Pipe(_))
+                | Self::Untraced(_, Elsewhere(_) | PipedStdout | Relay(_))
         )
     }
 
     fn has_last_words(self) -> bool {
-        use Destination::{Elsewhere, Pipe};
-        !matches!(self, Self::Traced(..) | Self::Untraced(_, Elsewhere(_) | Pipe(_)))
+        use Destination::{Elsewhere, Relay};
+        !matches!(self, Self::Traced(..) | Self::Untraced(_, Elsewhere(_) | Relay(_)))
     }
 
     pub fn is_file(self) -> bool {
@@ -145,8 +144,8 @@ impl Source {
             (Self::Untraced(_, Destination::File { number, .. }), Meaning::Ready(place)) => {
                 (!watch.reads_assertions).then_some(Finding::Sign { file: number, place })
             }
-            (Self::Untraced(_, Destination::Pipe(pipe)), Meaning::Ready(place)) => {
-                (!watch.reads_assertions).then_some(Finding::PipedSign { pipe, place })
+            (Self::Untraced(_, Destination::Relay(_)), Meaning::Ready(place)) => {
+                (!watch.reads_assertions).then_some(Finding::RelayedSign { place })
             }
             _ => None,
         }

@@ -51,7 +51,7 @@ fn read<'a>(
     writes.for_each(|bytes| reader.add(watches, source, &Vec::new, WRITER, bytes));
     reader.end_processes(watches, WRITER.at, |_| true);
     let findings = reader.take_findings().into_iter().map(|finding| match finding {
-        Finding::Watched(_) | Finding::Sign { .. } | Finding::PipedSign { .. } => "ready".into(),
+        Finding::Watched(_) | Finding::Sign { .. } | Finding::RelayedSign { .. } => "ready".into(),
         Finding::StrayHistory(..) => "history".into(),
         Finding::Passage(passage, _) => String::from_utf8_lossy(&passage.text).into_owned(),
     });

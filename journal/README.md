@@ -123,6 +123,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A machine's trouble is never a seed's result](machines-trouble.md): typed faults, and when a checker is believed.
 - [Damage in a store](damage-in-a-store.md): a read is sound, damaged or unknown, and a repair replaces no result.
 - [Shelves sync for themselves](shelves-sync-for-themselves.md): why a shelf serves its own requests in place of nginx.
+- [A ledger of ten million traces](large-ledgers.md): work that follows changes, and duties that cannot delay an election.
 - [Whose receipts](whose-receipts.md): receipts belong to an authority, and how earlier ones are proved.
 - [What is whole](what-is-whole.md): "whole" as evidence, and whose fault a failed read is.
 

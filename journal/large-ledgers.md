@@ -35,3 +35,31 @@ Counting blobs by their pairs of shelves would keep the status exact without ope
 The 10 bytes say which store names each copy. Without them a worker could name another store's copy as its own, report it lost, and have the audit delete it.
 
 Two mistakes were found by reading the first version. A store that had to make way during `fleet audit` counted as read. And a shelf was shaken as of the start of the look that missed a copy, so a store that closed during that look kept its findings.
+
+## Figures
+
+The ledgers were forged: stores of 100,000 runs, each run with a blob of 16 bytes on two shelves. All ran once, on eight cores of an AMD guest whose load was 70 to 280.
+*Before* is the release build of `2d8b3755`. *After* is the quick build (`opt-level = 1`), which is slower than a release; no release was measured.
+
+| a million traces, one keeper | before | after |
+|---|---|---|
+| opening the journal of 461 MiB | 6.8 s, 366 MiB | 5.5 s, 181 MiB |
+| further elections | 3 in under 3 min | none |
+| the elected keeper's most memory | 2,882 MiB | 737 MiB, with a B-tree for the copies' owners |
+| whole after the start | never | 82 s |
+| `fleet status` | fails after 12 s | 1.0 s once whole, and 5 s until then |
+| processors, with nothing to do | 1.3 | 0.05 |
+
+| after only | |
+|---|---|
+| three keepers at 0.1, 0.4, 1 and 2.5 million traces | no further election. At the last, 858 MiB for the elected one, and 395 for another |
+| 400 real stores | 176 MiB for the elected keeper and 74 for another. It was 717 |
+| 10 million traces in 100 stores, one keeper, with its shelves down | The journal of 4,615 MiB opened in **101 s** (131 s of CPU), into 1,342 MiB. In the next 4 min there was no further election, the audit read 32 stores, and the keeper reached 1,813 MiB |
+
+## What is left
+
+- **The start misses its 30 s** in that build. It decodes every fact, and reads the journal twice at once. To decode only the start of a routine fact is the next step, and a compacted journal the real one.
+- The other 68 stores would add about 130 MiB, by the count of their copies. That is close to 2 GiB, of which the index is two thirds.
+- Each election, and each restart of a shelf, has every store read again: about 7 s for each 100,000 traces in that build. The fleet serves meanwhile, but isn't whole.
+- One store is in memory whole, in the audit and in the dispatcher. So it is the largest store that bounds their memory.
+- 100,000 stores were not tried. Each status still lists every input on every keeper, and a client still reads the whole catalog.

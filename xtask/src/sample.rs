@@ -205,6 +205,9 @@ fn manifest() -> Manifest {
         payloads: true,
         settings: Settings {
             draws_of_format_7: true,
+            defaults_of_format_9: true,
+            date_ns: Some(Default::default()),
+            watched: [1].into(),
             fork: Some(String::new()),
             scenario: "scenario".into(),
             side_files: vec!["side file".into()],

@@ -201,7 +201,7 @@ fn a_file_of_variables_is_read_or_refused_as_by_compose() {
 #[test]
 fn each_import_takes_the_engines_present_image_and_keeps_the_old_one() {
     let image = |status: i32| {
-        let layer = Layer::base().file("test", 0o644, 0, &format!("exit {status}")).finish();
+        let layer = Layer::base().file("test", 0o644, 0, format!("exit {status}")).finish();
         save("shop-a:latest", &[layer], json!({}))
     };
     for (source, is_beside) in [("build: .", false), ("image: shop-a", false), ("build: .", true)] {

@@ -1,5 +1,7 @@
 //! The few facts about a host that a verdict needs, gathered as its records go by.
 
+mod ends;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::ops::Range;
@@ -7,14 +9,14 @@ use std::ops::Range;
 use tidelock_protocol::counted::{Onset, UNFINISHED_COMPUTATION};
 use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{
-    Action, Arguments, Circumstances, Counts, Dropped, Event, GivingUp, HISTORY_PREFIX, Record,
-    State, Status,
+    Action, Arguments, Circumstances, Counts, Dropped, Event, HISTORY_PREFIX, Record, State,
 };
 use tidelock_protocol::world::container::{ProbeRole, SharedUse};
-use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{HostFault, MetChange};
 use tidelock_protocol::{HostId, Instant};
+
+pub use self::ends::{Descendant, End, Installed, ParentEnd};
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
 const MAX_NOTES: usize = 16;
@@ -113,65 +115,6 @@ pub struct MainProcess {
     pub descendant: Option<usize>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct End {
-    pub at: Instant,
-    /// When its last second began. Time in which a fault held its service up doesn't count towards that.
-    pub last_second: Instant,
-    pub status: Status,
-    /// The file name of the program that the process ran last.
-    pub program: String,
-    pub backtrace: String,
-    pub excuse: Option<Excuse>,
-    /// Its restart policy starts it again.
-    pub is_restarted: bool,
-    /// It is killed for breaking a lasting limit on its memory.
-    pub breaks_budget: bool,
-    /// The pages that it is known to have touched are within that limit.
-    pub may_fit_budget: bool,
-    pub giving_up: Option<GivingUp>,
-    /// A failure of a service's process has them, and any end of a main process. Old formats have none.
-    pub circumstances: Option<Circumstances>,
-    /// It gives up by the `SIGBUS` that a fault of the disk has raised, in it or in a descendant.
-    pub is_bus_error: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Descendant {
-    pub id: u32,
-    /// The place of its service in the host's plan. A readiness probe has none.
-    pub planned: Option<u32>,
-    /// The place in [`HostSummary::processes`] of its start.
-    pub start: Option<usize>,
-    pub installed: Option<Installed>,
-    /// The process that waited for it, and when.
-    pub collection: Option<(u32, Instant)>,
-    /// The end of a parent that had not collected it by then, or that a fault had ended before it.
-    pub parent_end: Option<ParentEnd>,
-    pub end: End,
-}
-
-/// A program whose file no guest has made or changed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Installed {
-    /// The path of the input, which no link or bind changes.
-    pub input: String,
-    /// The path by which it was started.
-    pub path: String,
-    /// The file names of its first two arguments.
-    pub names: [String; 2],
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ParentEnd {
-    pub at: Instant,
-    pub last_second: Instant,
-    pub status: Status,
-    pub is_by_fault: bool,
-    /// It came before the child's.
-    pub is_earlier: bool,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Member {
     /// The path of the program that it runs.
@@ -208,13 +151,6 @@ pub struct Stop {
     pub thread: u32,
     pub number: Option<u16>,
     pub arguments: Arguments,
-}
-
-impl Descendant {
-    /// Whether it had outlived its parent.
-    pub fn is_daemon(&self) -> bool {
-        self.end.circumstances.is_some_and(|circumstances| circumstances.parent == 1)
-    }
 }
 
 impl Process {
@@ -313,116 +249,6 @@ impl HostSummary {
         let before_exec = self.members.get(&id).and_then(|member| member.parent_end);
         self.members
             .insert(id, Member { path: path.into(), planned, parent, parent_end: before_exec });
-    }
-
-    fn note_end(&mut self, at: Instant, id: u32, status: Status, backtrace: &str) {
-        let is_noted = self.stop.is_some()
-            || self.unfinished.is_some()
-            || self.spinners.iter().any(|known| known.process == id);
-        let member =
-            if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
-        let Member { path, planned, parent_end, .. } =
-            member.unwrap_or_else(|| Member { path: UNKNOWN_PROGRAM.into(), ..Member::default() });
-        let start = self
-            .processes
-            .iter()
-            .rposition(|start| Some(start.planned) == planned || start.leader == id);
-        let mut end = self.take_end(at, id, status, backtrace, file_name(&path));
-        // What an earlier start of its service said is no reason for this end.
-        end.last_second =
-            end.last_second.max(start.map_or(Instant::ZERO, |at| self.processes[at].started));
-        let mut installed = None;
-        if let Some((_, circumstances, file)) = self.next_end.take_if(|next| next.0 == id) {
-            end.circumstances = Some(circumstances);
-            installed = file.map(|file| Installed { path, ..file });
-        }
-        self.tell_children(id, &end);
-        if let Some(process) = self.living(id) {
-            process.end = Some(end);
-        } else if end.circumstances.is_some()
-            || status.is_crash()
-            || end.excuse == Some(Excuse::GaveUp)
-        {
-            self.add_descendant(Descendant {
-                id,
-                planned,
-                start,
-                installed,
-                collection: None,
-                parent_end,
-                end,
-            });
-        }
-    }
-
-    /// Makes the end of the process `id` from the supervisor's remarks on it.
-    fn take_end(
-        &mut self,
-        at: Instant,
-        id: u32,
-        status: Status,
-        backtrace: &str,
-        program: String,
-    ) -> End {
-        let remarks = self.remarks.extract_if(.., |(process, _)| *process == id);
-        let remarks = Vec::from_iter(remarks.map(|(_, action)| action));
-        let has = |action| remarks.contains(&action);
-        let excuse = has(Action::GaveUp).then_some(Excuse::GaveUp);
-        let mut end = End {
-            at,
-            last_second: Instant::from_nanos(
-                at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()),
-            ),
-            status,
-            program,
-            backtrace: backtrace.into(),
-            excuse: excuse.or(has(Action::EndedByFault).then_some(Excuse::Fault)),
-            is_restarted: has(Action::WillRestart),
-            breaks_budget: has(Action::BreaksBudget),
-            may_fit_budget: has(Action::MayFitBudget),
-            giving_up: None,
-            circumstances: None,
-            is_bus_error: has(Action::GaveUp) && has(Action::EndedByFault),
-        };
-        for remark in remarks {
-            match remark {
-                Action::LastSecondBegan(began) => end.last_second = end.last_second.min(began),
-                Action::HasMet(giving_up) => end.giving_up = Some(giving_up),
-                _ => {}
-            }
-        }
-        end
-    }
-
-    /// Notes the `end` of the process `id` for the children that it leaves.
-    fn tell_children(&mut self, id: u32, &End { at, last_second, status, excuse, .. }: &End) {
-        let is_by_fault = excuse == Some(Excuse::Fault);
-        let parent_end = ParentEnd { at, last_second, status, is_by_fault, is_earlier: false };
-        for (_, child) in self.waiting_parents.extract_if((id, 0)..=(id, u32::MAX), |_| true) {
-            if let Some(&place) = self.uncollected.get(&child) {
-                self.descendants[place].parent_end = Some(parent_end);
-            }
-        }
-        if is_by_fault {
-            for child in self.members.values_mut().filter(|member| member.parent == id) {
-                child.parent_end = Some(ParentEnd { is_earlier: true, ..parent_end });
-            }
-        }
-    }
-
-    fn add_descendant(&mut self, descendant: Descendant) {
-        let (id, place) = (descendant.id, self.descendants.len());
-        let main = descendant.start.and_then(|start| self.processes[start].main.as_mut());
-        if let Some(main) = main.filter(|main| main.id == id) {
-            main.descendant.get_or_insert(place);
-        }
-        if let Some(Circumstances { parent, .. }) = descendant.end.circumstances
-            && self.members.contains_key(&parent)
-        {
-            self.uncollected.insert(id, place);
-            self.waiting_parents.insert((parent, id));
-        }
-        self.descendants.push(descendant);
     }
 
     /// The last moment of a `strike` that began `at` that time. A heal may have ended it early.

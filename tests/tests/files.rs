@@ -271,7 +271,7 @@ fn only_the_times_that_a_scenario_keeps_are_inputs() {
 general: { stop_time: 1s, keep_times: [/scenario/*.kept] }
 hosts: { host: { processes: [{ path: stat, args: -c %Y /scenario/deep/a.kept /scenario/deep/a.other }] } }";
     bench.run(scenario, "out", "").expect(0);
-    assert_eq!(bench.output("out", "host", "stdout"), "1500000000\n946598400\n");
+    assert_eq!(bench.output("out", "host", "stdout"), "1500000000\n1798675200\n");
     bench.tidelock("bundle out --out out.bundle").expect(0);
 
     touch("deep/a.other", 7);

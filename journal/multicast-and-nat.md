@@ -18,6 +18,17 @@ time, and a test forges each of the three other cases.
 
 Non-members get a copy and drop it. Snooping would save those, but the source can't know who has joined.
 
+We later looked again at ways to tell it, on paper only. None was built.
+
+| way | why not |
+|---|---|
+| The receiver drops the copy before its downlink | That is exact, but the million copies are still made, routed and recorded, and they are the cost. |
+| A non-member answers a copy with a notice that prunes it | A thousand hosts that each send one multicast would then make two million messages. |
+| A host that joins sends a notice to its whole LAN | The sender hears of it one latency later, so hosts that start together, join and announce themselves would miss each other, where a real switch delivers. The sender would have to keep its recent multicasts and send them late, out of order. A multicast with no member would be in no capture. |
+
+The last would save the copies of searches that nobody listens to, such as SSDP's. But where every host runs the same program and joins, as with mDNS, it would add a million notices to the million copies. So a large
+scenario would still want `lan: none`.
+
 We thought of making the LAN the host's /24, which needs no setting. But a scenario that spreads its hosts over many subnets, to please a
 DHT, would then lose its discovery in silence. So all hosts are on one LAN until the scenario says otherwise.
 

@@ -159,7 +159,7 @@ impl Scenario {
     /// Whether the two texts put programs to the same test: they differ at most in what the hosts run.
     pub fn is_same_test_as(&self, other: &Self) -> bool {
         let test = |it: &Self| Document::parse(&it.text).ok().map(|it| it.without_programs());
-        test(self) == test(other)
+        test(self) == test(other) && (self.date, self.defaults) == (other.date, other.defaults)
     }
 
     /// A fault that can't begin before the quiet period, if the times of faults count from `origin`.

@@ -103,6 +103,7 @@ fn a_stored_run_and_its_variants_keep_the_defaults_of_their_time() {
     let (text, path) = (on_a_graph("", "count: 2,"), Path::new("/real/folder/test.yaml"));
     let stored = Scenario::parse_as(Edition::UntilFormat9, &text, path, &BTreeMap::new()).unwrap();
     assert!(has_shadows_defaults(&stored));
+    assert!(!stored.is_same_test_as(&parse(&text).unwrap()));
     assert!(has_shadows_defaults(&parse(&Variant::whole(&stored, 1).unwrap().text()).unwrap()));
 }
 

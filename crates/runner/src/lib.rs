@@ -24,6 +24,7 @@ mod listed_faults;
 mod metering;
 mod moments;
 mod named_targets;
+mod old_address;
 mod options;
 mod packing;
 mod passages;

@@ -95,7 +95,9 @@ fn judge_hosts(
         let (is_interrupted, jobs) = (run_end.is_interrupted, Jobs::of(plan, world, &draft.hosts));
         let strict_children = scenario.has_strict_children(host);
         let contract = Contract { host, plan, allowances, strict_children, is_interrupted, jobs };
-        findings.extend(contract.judge(draft, sound_disk, &mut verdict.allowed)?);
+        for finding in contract.judge(draft, sound_disk, &mut verdict.allowed)? {
+            findings.push(crate::old_address::doubt(finding, plan, summary, world.ipv4(host)));
+        }
         findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
     }
     Ok(findings)

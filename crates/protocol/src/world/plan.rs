@@ -336,7 +336,8 @@ pub enum HostFault {
     /// As `Crash`, and the host loses what it has written of these files. If that is all of them, its disk is
     /// as it was installed, and its processes begin again as at the first boot.
     Wipe { files: Files },
-    /// As `Crash`, and the host comes back with the next of its spare addresses.
+    /// As `Crash`, and the host comes back with the next of its spare addresses. Each `bind` that then fails
+    /// for its first address is recorded as a [target](crate::record::Event::TargetFound).
     Move,
     /// Signals the process, and kills it if it hasn't ended within `grace`. It starts again as soon as it has
     /// ended, but not while the fault lasts, if that has an end.

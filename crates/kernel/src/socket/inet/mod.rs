@@ -12,6 +12,8 @@ use core::net::SocketAddr;
 
 use linux_raw_sys::net::{AF_UNSPEC, SO_ZEROCOPY, SOL_SOCKET};
 use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
+use tidelock_protocol::record::Event;
+use tidelock_protocol::world::{HostFault, ipv4_for};
 
 use super::interfaces::{ETHERNET_INDEX, LOOPBACK_INDEX};
 use super::message::family_of;
@@ -173,7 +175,15 @@ impl Endpoint for Inet {
             Some(LOOPBACK_INDEX) if !local.ip().is_multicast() => Err(Errno::EADDRNOTAVAIL.into()),
             Some(index) if index > ETHERNET_INDEX => Err(Errno::ENODEV.into()),
             scope => {
-                kernel.network.stack.bind(self.id, local)?;
+                let bound = kernel.network.stack.bind(self.id, local);
+                if bound == Err(net::Error::AddressNotAvailable)
+                    && ipv4_for(local.ip()) == Some(kernel.world.ipv4(kernel.host))
+                    && kernel.network.stack.addresses().0 != kernel.world.ipv4(kernel.host)
+                {
+                    // The host has moved from there.
+                    kernel.record_event(Event::TargetFound { fault: HostFault::Move });
+                }
+                bound?;
                 self.bind_to_scope(kernel, scope);
                 Ok(())
             }

@@ -7,7 +7,12 @@
 **Fix.** A worker records that it has begun a control, which now takes three, five and seven runs' time in turn. Each death in a control offsets one in the seed, and after a control that was cut short the next worker goes straight to the seed.
 After 100 takeovers the seed is set aside in any case, so that one that kills ends its sweep even where no machine outlives a control.
 
-In a model of 100,000 seeds whose machines live for an exponential time, with a mean of 1 to 10 runs, at most 100 are set aside; the test holds it to that. A seed that kills takes five workers if no others die.
+A model draws each machine's life from an exponential distribution, and counts time in runs:
+
+| mean life | 0.5 | 1 | 2 | 3 | 5 | 10 | 100 |
+|---|---|---|---|---|---|---|---|
+| of 100,000 healthy seeds, set aside | 65 | 0 | 1 | 1 | 1 | 0 | |
+| mean deaths until a seed that kills is set aside | 101 | | 101 | | | 21 | 5 |
 
 **What failed.** The first version's controls all took four runs' time. The model showed that machines which all live for 4.1 to 5 runs then set every suspect aside.
 

@@ -58,6 +58,13 @@ impl Sweep {
         self.commit(spare.iter().map(order).collect()).await?;
         watch.read().await?;
         let mut collected = Collected { objects: 0, bytes: self.store.remove_unfinished_writes() };
+        // A fleet's keepers may have carried out these orders already.
+        let is_done =
+            |copy: &&BlobCopy| matches!(watch.holdings().standing(copy.id), Standing::Deleted(_));
+        for copy in spare.iter().filter(is_done).filter(|_| self.store.fleet().is_some()) {
+            collected.objects += 1;
+            collected.bytes = collected.bytes.saturating_add(copy.bytes);
+        }
         let mut reports = Vec::new();
         for order in watch.holdings().deletion_orders() {
             if self.store.fleet().is_none() {

@@ -25,6 +25,7 @@ pub(super) struct Asker<'a> {
     pub now: Instant,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every pick is a job, and none is kept")]
 enum Pick {
     /// The order wants nothing of the run any more, or not now.
     Drop,

@@ -6,7 +6,7 @@
 
 **Fix.** Each has a row that always gives undecided. So neither needs a list of its errors of the system, and an exception that `join` goes on to handle is not blamed for sure.
 
-**Test.** `reports::the_end_of_a_thread_of_perl_or_ruby_is_undecided`.
+**Test.** `doubtful_threads::the_end_of_a_thread_of_perl_or_ruby_is_undecided`.
 
 **Cost.** Two more cues. A thread that ends of a refused connection needs an entry of `allow`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A socket that is closed before its SYN is answered sends nothing, and the report knew a close only by a FIN or a reset.
 
-**Fix.** A SYN that isn't repeated when its timer is due shows that the socket has gone. That needs no new record, so it holds for stored runs too, and for a connect that times out or loses its power.
+**Fix.** A SYN that isn't repeated when its timer is due shows that the socket has gone. That needs no new record, and holds for a connect that times out or loses its power too. Runs before format 10 are shown as their own builds showed them, as `formats.rs` demands.
 
 **Test.** `views::a_connection_that_is_abandoned_while_it_opens_is_closed_and_not_stuck`.
 

@@ -19,6 +19,8 @@ const MAX_STALLED: usize = 60;
 const MAX_BUSIEST: usize = 15;
 /// A silence counts if it is this much longer than two round trips.
 const MIN_SILENCE: Span = Span::from_secs(1);
+/// A run of an older format is shown as its own build showed it, with an abandoned connect still open.
+const FIRST_FORMAT_WITH_ABANDONED: u64 = 10;
 /// A diagram shows so many packets up to the last progress, and so many after it.
 const PACKETS_BEFORE: usize = 20;
 const PACKETS_AFTER: usize = 14;
@@ -132,7 +134,9 @@ impl Shown {
         other: Option<&Flow>,
         until: Instant,
     ) -> Self {
-        let abandoned = flow.abandoned_by(run.manifest().ended_ns);
+        let abandoned = flow
+            .abandoned_by(run.manifest().ended_ns)
+            .filter(|_| run.manifest().format >= FIRST_FORMAT_WITH_ABANDONED);
         let end = |(host, port), own: Option<&Flow>, opposite| End {
             host,
             port,

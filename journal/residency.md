@@ -20,8 +20,8 @@ These are CPU seconds of an unoptimised build on a loaded machine, three runs ea
 
 | | before | 1 GiB ahead | 16 looks ahead |
 |---|---|---|---|
-| the Redis example, five servers | 0.93, 0.73, 0.72 | 1.75, 1.49, 1.34 | REDIS |
+| the Redis example, five servers | 0.93, 0.73, 0.72 | 1.75, 1.49, 1.34 | 1.19, 0.94, 0.89, against 0.55, 0.50, 0.56 before |
 | the PostgreSQL example | 6.9, 5.5, 5.6 | 6.1, 5.3, 4.6 | |
 | three JVMs that only start, one run | 2.0 | 2.8 | |
 
-The JVMs pay for their first look, which takes a real fault for each untouched page of the heap. On a machine with no swap, `mincore` could say which pages need not be read. That was not built.
+So each Redis costs about 3 ms more for each simulated second in that build, whose test for zeros isn't vectorised. The JVMs pay for their first look, which takes a real fault for each untouched page of the heap. On a machine with no swap, `mincore` could say which pages need not be read. That was not built.

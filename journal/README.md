@@ -32,6 +32,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Signals, kills and futexes](signals.md): Linux's rules, for handlers that have no stack to sleep on.
 - [A blocked call owns what it read](blocked-calls.md): what a call keeps while it waits.
 - [Mappings](memory.md): addresses and residency that owe nothing to the machine.
+- [Resident memory, when a guest asks](residency.md): figures that every machine agrees on, and what looking for them costs.
 - [A file system for each host](files.md): all of the machine's files, at no cost for those that aren't used.
 - [What a power cut leaves](power-cuts.md): modelling ext4's journal and writeback, and faults of the disk.
 - [Spilling files to a real disk](spilling.md): writing more than fits in memory, and storing a kept file once.

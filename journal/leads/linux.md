@@ -22,7 +22,7 @@
 | Many holes stop a container too early | fixed now | [many-holes-stop-container](../bugs/many-holes-stop-container.md) |
 | Scattered zeros escape `disk_size` | open | [scattered-zeros-take-no-room](../bugs/scattered-zeros-take-no-room.md) |
 | A power cut should lose a synced file whose directory wasn't synced | refuted | [ext4, XFS and Btrfs keep it](../power-cuts.md#a-synced-file-in-an-unsynced-directory) |
-| The limits list silent differences | open | [stated-differences](../bugs/stated-differences.md); two are fixed now |
+| The limits list silent differences | fixed | [stated-differences](../bugs/stated-differences.md) |
 | A private mapping of an installed file misses a write | open | [installed-private-map-stale](../bugs/installed-private-map-stale.md); not tried again |
 | A pipe's reader sees a store into a lent page after a `fork` | open | [lent-page-after-fork](../bugs/lent-page-after-fork.md); not tried again |
 | On tmpfs, some loads and stores leave a hole | open | [tmpfs-load-unseen](../bugs/tmpfs-load-unseen.md), [tmpfs-zeros-unseen](../bugs/tmpfs-zeros-unseen.md); not tried again |

@@ -22,6 +22,6 @@ Clock reads are left out, since the horizon decides whether one takes the fast p
 
 **Test.** `unflushed.rs`. CPython 3.7 to 3.13 were tried by hand.
 
-**Cost.** Other hosts pay one branch for each call. The kernel knows two libraries' layouts, though it only records. Perl, Ruby, musl and the buffers of log files are not read: `tests/limits/other-buffers-unread`.
+**Cost.** A million `getppid` calls of Python took 2.30, 2.04 and 1.87 s of CPU with the check, and 1.64, 1.50 and 1.68 s without, in a development build on a busy machine. Other hosts pay one branch for each call. The kernel knows two libraries' layouts, though it only records. Perl, Ruby, musl and the buffers of log files are not read: `tests/limits/other-buffers-unread`.
 
 **Found by:** an independent test of verdicts.

@@ -8,7 +8,6 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 use tidelock_protocol::HostId;
 use tidelock_protocol::record::Status;
-use tidelock_protocol::world::AllowedEnd;
 
 use crate::Scenario;
 use crate::document::values::{LinePart, ProgramName};
@@ -82,13 +81,12 @@ impl Allowance {
         }
     }
 
-    /// The ends that it may permit.
-    pub(crate) fn end(&self) -> Option<AllowedEnd> {
-        let (program, status) = match &self.terms {
-            Terms::Entry(entry) => (entry.program.as_ref(), Some(entry.status()?)),
-            Terms::MayCrash(name) => (Some(name), None),
-        };
-        Some(AllowedEnd { program: program.map_or("*", |name| &name.0).into(), status })
+    /// The status of the ends that it may permit, if there are any. The inner `None` stands for all.
+    pub(crate) fn status(&self) -> Option<Option<Status>> {
+        match &self.terms {
+            Terms::Entry(entry) => entry.status().map(Some),
+            Terms::MayCrash(_) => Some(None),
+        }
     }
 }
 

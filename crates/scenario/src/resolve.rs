@@ -305,7 +305,11 @@ impl<'a> Resolver<'a> {
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,
-            allowed_ends: scenario.allowances_of(host).iter().filter_map(Allowance::end).collect(),
+            tolerated_statuses: scenario
+                .allowances_of(host)
+                .iter()
+                .filter_map(Allowance::status)
+                .collect(),
             first_pid: self
                 .setting(host, |given| given.first_pid)
                 .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),

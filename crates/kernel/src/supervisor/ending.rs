@@ -148,7 +148,7 @@ pub fn recent_disk_error(
 
 /// Lets the run end at this failure, unless only the verdict can tell whether a process may end like this.
 fn report_failure(kernel: &mut Kernel, place: u32, status: Status) {
-    let mut statuses = kernel.plan.allowed_ends.iter().map(|end| end.status);
+    let mut statuses = kernel.plan.tolerated_statuses.iter();
     let is_tolerated = statuses.any(|tolerated| tolerated.is_none_or(|only| only == status))
         || !status.is_crash() && super::container::retries::is_job(kernel, place);
     if !is_tolerated {

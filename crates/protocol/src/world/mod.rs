@@ -31,8 +31,8 @@ pub use self::evidence::{LinkEffect, LinkPart, MetChange};
 pub use self::fork::ForkPlan;
 use self::network::Lan;
 pub use self::plan::{
-    AllowedEnd, CURRENT_ADDRESSES, Damage, DiskFault, FileOwner, FileSource, HostFault, HostPlan,
-    PlannedFile, ProcessPlan, Reseed, Shutdown, SocketBuffer, TimedFault,
+    CURRENT_ADDRESSES, Damage, DiskFault, FileOwner, FileSource, HostFault, HostPlan, PlannedFile,
+    ProcessPlan, Reseed, Shutdown, SocketBuffer, TimedFault,
 };
 use crate::{HostId, Instant, Span, prefetch};
 

@@ -63,8 +63,8 @@ pub struct HostPlan {
     pub send_buffer: Option<SocketBuffer>,
     pub receive_buffer: Option<SocketBuffer>,
     pub network: NetworkPlan,
-    /// The failures that don't end a run early, since the scenario may allow them.
-    pub allowed_ends: Vec<AllowedEnd>,
+    /// The statuses that don't end a run early, since the scenario may allow them. `None` stands for all.
+    pub tolerated_statuses: Vec<Option<Status>>,
     /// The first process id of the first boot.
     pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.
@@ -124,22 +124,6 @@ impl HostPlan {
 pub struct Reseed {
     pub at: Instant,
     pub key: u64,
-}
-
-/// As much of an entry of `allow` as a host can check.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AllowedEnd {
-    /// A file name. `*` stands for all.
-    pub program: String,
-    /// `None` stands for all.
-    pub status: Option<Status>,
-}
-
-impl AllowedEnd {
-    pub fn covers(&self, program: &str, status: Status) -> bool {
-        (self.program == "*" || self.program == program)
-            && self.status.is_none_or(|allowed| allowed == status)
-    }
 }
 
 /// Something that is laid over the host's root before anything runs.

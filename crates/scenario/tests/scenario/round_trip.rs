@@ -196,7 +196,7 @@ proptest! {
         let [before, after] = [original.world(), smaller.world()].map(|world| {
             let mut own = plan(world, "db2");
             own.processes.iter_mut().for_each(|process| process.lifecycle = Default::default());
-            (own.processes, own.versions, own.files, own.logs, own.kept, own.allowed_ends)
+            (own.processes, own.versions, own.files, own.logs, own.kept, own.tolerated_statuses)
         });
         prop_assert_eq!(before, after);
     }

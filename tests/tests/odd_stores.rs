@@ -252,3 +252,12 @@ fn an_unhashed_file_that_is_only_linked_from_elsewhere_stops_no_sweep() {
     let link = "ln $file $BENCH/.tidelock-backup/again-${file##*/}";
     sweep_beside(&bench_with_crowded_plugins(4096), link).expect(0).says("16 passed");
 }
+
+#[test]
+fn a_new_file_that_is_only_named_like_those_that_guests_draw_stops_no_sweep() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("mktemp", "/scenario/XXXXXX.log"));
+    bench.tidelock("sweep s.yaml --seeds 1..4 --store store").expect(0);
+    bench.write("sweep.log", "no guest has asked for it");
+    bench.tidelock("sweep s.yaml --seeds 1..6 --store store").expect(0).says("6 passed");
+}

@@ -191,9 +191,13 @@ impl Origin {
         .await
     }
 
-    /// Notes what `run` has `seen` here, and returns that with its new families.
+    /// Notes what `run` has `seen` here, and returns that with its new families. Only a fleet's workers need those,
+    /// and a store that has one refuses to go on beside any new file of that pattern.
     async fn take_in(&self, run: &RunName, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
-        let mut all = self.new_families(run, seen).await?;
+        let mut all = match sweep.store.fleet() {
+            Some(_) => self.new_families(run, seen).await?,
+            None => Listing::default(),
+        };
         all.merge(seen)?;
         self.remember(&all.beyond(&self.seen()), sweep);
         self.saw(seen)?;

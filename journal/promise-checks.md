@@ -2,7 +2,7 @@
 
 Every run of [the promise check](../tests/promises/README.md), against [the list](../tests/promises/promises.md), by somebody who didn't write the code.
 The seeds were chosen before the first run, and no run is left out.
-A bug that is called open here was open at that commit. Only [the README](../README.md#known-issues) says which are open now.
+A bug that is called open here was open at that commit. Only [the README](../docs/known-issues.md) says which are open now.
 The machine had 32 cores and a load of 100 to 900, so times are long, and fewer faults fit into a run than on a quiet one.
 
 ## The fleet

@@ -1,7 +1,7 @@
 # Which promises held at `b49ecbf`
 
 [The list of promises](../tests/promises/promises.md) was first drawn up at that commit. This is what the fault test of the fleet and the first reproductions showed then.
-It names examples, and not every case. [The README](../README.md#known-issues) has the bugs that are open now.
+It names examples, and not every case. [The README](../docs/known-issues.md) has the bugs that are open now.
 
 | | seen |
 |---|---|

@@ -8,6 +8,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [abandoned-backup-admitted](abandoned-backup-admitted.md): A backup of a history that was given up is let in if nothing proves it
 - [abandoned-backup-beside-running-node](abandoned-backup-beside-running-node.md): A backup of a history that was given up wrecked a node that had kept running
 - [abandoned-backup-wrecks-store](abandoned-backup-wrecks-store.md): After a rollback, one node's later backup wrecked the two sound nodes
+- [abandoned-connect-called-stuck](abandoned-connect-called-stuck.md): The report called an abandoned connect stuck
 - [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
 - [abort-excused-by-old-error](abort-excused-by-old-error.md): An old `Input/output error` excused an abort
@@ -29,11 +30,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [archive-hard-link-misread](archive-hard-link-misread.md): A hard link in an image's archive led nowhere
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [arithmetic-placeholder-passes](arithmetic-placeholder-passes.md): Arithmetic in a placeholder reached the program as it was written
 - [assertion-forges-summary-line](assertion-forges-summary-line.md): A guest's assertion could write a line of a sweep's summary
 - [assertion-unheard](assertion-unheard.md): A broken Antithesis assertion could pass unheard
+- [audit-ignores-pardons](audit-ignores-pardons.md): The audit called a fleet whole without a run that had been forgiven
 - [audit-reads-no-input](audit-reads-no-input.md): `fleet audit` read no input
 - [audit-reads-page-cache](audit-reads-page-cache.md): The audit vouched for a copy that had rotted on its disk
-- [backdated-link-mixes-builds](backdated-link-mixes-builds.md): A linked file that is overwritten and backdated mixes builds
+- [backdated-link-mixes-builds](backdated-link-mixes-builds.md): A linked file that was overwritten and backdated mixed builds
+- [background-server-blamed](background-server-blamed.md): A server that went into the background was said to have exited
 - [backoff-spinners-never-rest](backoff-spinners-never-rest.md): Idle threads with delay loops retried each other for ever
 - [backup-blinds-fleet-status](backup-blinds-fleet-status.md): A restored backup that lacked one large fact blinded `fleet status`
 - [bad-buffer-searched-whole](bad-buffer-searched-whole.md): A huge write from a bad address nearly hung the run
@@ -50,13 +54,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [bind-zero-exhausted](bind-zero-exhausted.md): All addresses shared one set of ephemeral ports
 - [bound-claim-held-to-request](bound-claim-held-to-request.md): A bound claim was held to its request
 - [branch-changes-past](branch-changes-past.md): A branch could differ from its seed's run before its own time
+- [branch-keeps-sdk-random](branch-keeps-sdk-random.md): A branch could not steer a workload
 - [branch-not-repaired](branch-not-repaired.md): No command repaired a hunt's branch
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
 - [btrfs-shelf-unsynced](btrfs-shelf-unsynced.md): A shelf on Btrfs synced nothing
 - [bucket-replaces-confirmed-facts](bucket-replaces-confirmed-facts.md): A bucket could replace confirmed facts unnoticed
 - [buffer-cap-hides-drops](buffer-cap-hides-drops.md): Socket buffers could be twenty times as large as on Linux 6.1
-- [buffered-line-passes](buffered-line-passes.md): A forbidden line passes in its program's buffer
+- [buffered-line-passes](buffered-line-passes.md): A forbidden line passed in its program's buffer
 - [buffered-traceback-blamed](buffered-traceback-blamed.md): A handled traceback was blamed if stderr was buffered
 - [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
 - [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
@@ -77,6 +82,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [capabilities-in-wrong-order](capabilities-in-wrong-order.md): Added and dropped capabilities were combined wrongly
 - [capsys-hides-dead-thread](capsys-hides-dead-thread.md): `capsys` hid a dead thread
 - [careful-server-blamed](careful-server-blamed.md): A server that looked before it wrote was blamed
+- [catalog-is-ignored](catalog-is-ignored.md): A Python assertion that never ran passed
 - [cgroup-counters-stay-zero](cgroup-counters-stay-zero.md): The control group's counters stayed zero
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
 - [chaos-ends-naps](chaos-ends-naps.md): Chaos that struck nothing still ended a poller's nap
@@ -96,7 +102,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [checker-room-misjudged](checker-room-misjudged.md): A checker's room was judged only in sweeps, and only by free bytes
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-sees-own-myid](checker-sees-own-myid.md): `diff -r` fails replicas for their unchanged `myid`
-- [checker-short-of-inodes](checker-short-of-inodes.md): Open: a checker's room is tried with one file
+- [checker-short-of-inodes](checker-short-of-inodes.md): A checker's room was tried with one file
 - [checker-substitution-passes](checker-substitution-passes.md): A checker with `$(…)` could never fail
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
@@ -107,6 +113,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cleaned-cache-ends-sweep](cleaned-cache-ends-sweep.md): One cleaning of a worker's cache ended the sweep
 - [cleanup-hides-assertion](cleanup-hides-assertion.md): A failed cleanup hid a server's assertion
 - [cleanup-replaces-assertion](cleanup-replaces-assertion.md): A cleanup that raised an exception, or was slow, hid an assertion
+- [cleared-shm-silences-assertions](cleared-shm-silences-assertions.md): Clearing shared memory silenced assertions
 - [client-excuses-server](client-excuses-server.md): A failed client excused its server's assertion
 - [clock-reads-time-out](clock-reads-time-out.md): A Redis script timed out because it read the clock
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
@@ -117,6 +124,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-never-gets-version](cluster-never-gets-version.md): No keeper could join a cluster whose founder was paused at the wrong moment
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
+- [collect-counts-too-few](collect-counts-too-few.md): `collect` on a fleet counted too few copies
 - [collect-crawls-after-loss](collect-crawls-after-loss.md): `collect` took many minutes once a shelf had been lost
 - [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
 - [collect-needs-eightfold-room](collect-needs-eightfold-room.md): `collect` needed room for eight runs
@@ -133,7 +141,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [computing-job-passes](computing-job-passes.md): A run passed while a daemon was still computing
 - [config-map-is-writable](config-map-is-writable.md): Config map is writable
 - [config-vanishes-under-others-mount](config-vanishes-under-others-mount.md): A ConfigMap's file vanished under another container's mount
-- [container-cpu-limit-silent](container-cpu-limit-silent.md): Open: a container's limit on CPU time doesn't have its host counted
+- [container-cpu-limit-silent](container-cpu-limit-silent.md): A container's limit on CPU time never fired
 - [container-outlives-command](container-outlives-command.md): Container outlives command
 - [containers-share-one-processor](containers-share-one-processor.md): Runs in separate containers pin themselves to the same processors
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
@@ -161,7 +169,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [counted-undefined-results](counted-undefined-results.md): A counted program saw the real processor's undefined results
 - [counters-test-counted-udp-lite](counters-test-counted-udp-lite.md): The test of the network's counters failed on a kernel with UDP-Lite
 - [counters-test-races-igmp](counters-test-races-igmp.md): The test of the network's counters failed on a busy machine
-- [cpu-timers-are-silent](cpu-timers-are-silent.md): A limit: far timers on CPU time, and all under `native`, don't fire while a process computes
+- [cpu-timers-are-silent](cpu-timers-are-silent.md): Far timers on CPU time didn't fire while a process computed
 - [cpython-share-depended-on-kernel](cpython-share-depended-on-kernel.md): The share of CPython's cases that pass depended on the host's kernel
 - [crash-doubles-history](crash-doubles-history.md): A crash between two copies of a line doubled a history
 - [crashed-daemon-called-finished](crashed-daemon-called-finished.md): A crashed daemon counted as finished
@@ -179,6 +187,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [damaged-monitor-loops](damaged-monitor-loops.md): A monitor whose store is damaged fails for ever
 - [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
 - [damaged-osd-loops](damaged-osd-loops.md): An OSD whose disk is damaged fails for ever
+- [data-file-hides-named-error](data-file-hides-named-error.md): A data file pushed out a server's fatal message
+- [data-file-splits-signature](data-file-splits-signature.md): Rows of a data file became signatures
+- [data-row-excuses-defect](data-row-excuses-defect.md): A row of a data file excused a defect
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-disk-called-serving](dead-disk-called-serving.md): A shelf whose disk had turned read-only was called serving
@@ -233,6 +244,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [encoded-prefixes-collide](encoded-prefixes-collide.md): The prefixes `a b` and `a%20b` were one store
+- [env-file-differs](env-file-differs.md): Files of variables were read otherwise than by Compose
 - [env-files-unchained](env-files-unchained.md): A service's later `env_file` didn't see the variables of an earlier one
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
@@ -297,7 +309,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
 - [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
 - [first-run-never-remade](first-run-never-remade.md): An interrupted sweep's first run was never made again
-- [first-seed-outlasted-by-rebuild](first-seed-outlasted-by-rebuild.md): Open: a file that stays away for the whole first seed fails a sweep
+- [first-runs-unconfirmed](first-runs-unconfirmed.md): A small sweep ran no seed twice
+- [first-seed-outlasted-by-rebuild](first-seed-outlasted-by-rebuild.md): A file that stayed away for the whole first seed failed a sweep
 - [first-variant-taken](first-variant-taken.md): First variant taken
 - [fleet-corners](fleet-corners.md): Small faults in the commands for sweeps and fleets
 - [fleet-hunt-ignores-core-time](fleet-hunt-ignores-core-time.md): A hunt on a fleet never ended beside a looping seed
@@ -305,7 +318,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
 - [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
+- [fork-advice-skips-chaos](fork-advice-skips-chaos.md): A hunt advised a fork that came after all chaos
 - [fork-after-the-end](fork-after-the-end.md): A sweep passed whose runs all ended before their fork
+- [fork-freezes-workload](fork-freezes-workload.md): After a fork, every seed made the same operations
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
 - [forks-multiply-memory-limit](forks-multiply-memory-limit.md): Forks and untouched memory broke a container's limit
 - [forks-order-alike](forks-order-alike.md): All the seeds of a fork ordered the same faults
@@ -350,8 +365,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [given-up-result-called-rollback](given-up-result-called-rollback.md): A result that was given up was called a rollback
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
-- [go-signal-excuses-dead-daemon](go-signal-excuses-dead-daemon.md): Open: the excuse for Redis's saving child covers a failed daemon
+- [go-signal-excuses-dead-daemon](go-signal-excuses-dead-daemon.md): The excuse for Redis's saving child covers a failed daemon
 - [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
+- [graph-changes-defaults](graph-changes-defaults.md): A graph switched a scenario to Shadow's defaults
 - [grep-of-sign-taken-for-server](grep-of-sign-taken-for-server.md): A grep of the log was taken for the server
 - [group-limit-not-obeyed](group-limit-not-obeyed.md): A socket could join any number of IPv4 groups
 - [growing-log-stops-pytest](growing-log-stops-pytest.md): A growing log stopped a marked test
@@ -373,7 +389,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [harmless-sharing-stops-run](harmless-sharing-stops-run.md): Harmless sharing stopped a run
 - [heal-widens-partition](heal-widens-partition.md): A heal widened a partition
 - [healed-hold-borrows-evidence](healed-hold-borrows-evidence.md): A healed fault counted as struck by a later one's packet
-- [healthy-seed-set-aside](healthy-seed-set-aside.md): Machines that die as often as a run ends can get a healthy seed set aside
+- [healthy-seed-set-aside](healthy-seed-set-aside.md): Machines that died as often as a run ends got a healthy seed set aside
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
 - [held-pace-outlasts-slow-link](held-pace-outlasts-slow-link.md): A briefly slow link during a hold blocked a socket for seconds
 - [held-packets-escape-hold](held-packets-escape-hold.md): Packets left one hold in the middle of another
@@ -388,6 +404,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
 - [hold-starves-other-peers](hold-starves-other-peers.md): A hold on one peer stopped a socket's datagrams to the others
 - [holes-take-hours](holes-take-hours.md): Holes took hours to check (K21)
+- [home-far-from-its-router](home-far-from-its-router.md): A host lay an ocean away from its own NAT
 - [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
 - [hung-after-restart-passes-liveness](hung-after-restart-passes-liveness.md): A server that hung after its restart passed
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
@@ -433,12 +450,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [incoming-delay-not-shown](incoming-delay-not-shown.md): The trace didn't show the delay of an incoming packet
 - [incoming-latency-drops](incoming-latency-drops.md): Added latency dropped incoming packets
 - [incomplete-credentials-ask-metadata](incomplete-credentials-ask-metadata.md): Incomplete `AWS_` variables would have led to the metadata service
+- [indented-error-unheard](indented-error-unheard.md): An indenting logger's errors were taken for frames
 - [init-cannot-seed-volume](init-cannot-seed-volume.md): An init container could not seed a volume
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [injected-sigbus-fails-run](injected-sigbus-fails-run.md): A process was blamed for the SIGBUS of a `disk_full` fault
 - [installation-lost](installation-lost.md): A power cut took back a server's installation
-- [installed-hard-links-split](installed-hard-links-split.md): Installed hard links are separate files
-- [installed-private-map-stale](installed-private-map-stale.md): A limit: a writable private mapping of an installed file can miss a later write
+- [installed-hard-links-split](installed-hard-links-split.md): Installed hard links were separate files
+- [installed-private-map-stale](installed-private-map-stale.md): A writable private mapping of an installed file missed a later write
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
 - [ip-block-misses-name-server](ip-block-misses-name-server.md): An `ipBlock` for the name server admitted no lookup
@@ -473,6 +491,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [known-issues-empty](known-issues-empty.md): The known issues list nothing
+- [kubelet-differs](kubelet-differs.md): Four pods passed that fail under the kubelet
 - [kubernetes-liveness](kubernetes-liveness.md): Kubernetes liveness
 - [kubernetes-unready-pods](kubernetes-unready-pods.md): Kubernetes unready pods
 - [lag-forgotten](lag-forgotten.md): Time lost to slowed polls was forgotten, unless the same process still polled at the end
@@ -493,16 +512,18 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [late-history-blamed](late-history-blamed.md): A history that reached the output late, and not through `tee` or `cat`, could blame a correct store
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
+- [late-parent-blamed](late-parent-blamed.md): A parent that shut down slowly was blamed for not naming the error
 - [late-process-changes-past](late-process-changes-past.md): A late process changed when an earlier job ended
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
 - [latency-entry-moves-losses](latency-entry-moves-losses.md): Removing an entry that slowed links moved the losses of another
+- [later-etcd-accepted](later-etcd-accepted.md): A keeper took an etcd that it wasn't made for
 - [later-stop-forgets-zombie](later-stop-forgets-zombie.md): A later fault excused a server that had long been dead
 - [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
 - [layer-names-seed](layer-names-seed.md): A store's writer could choose a seed that your machine ran
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
-- [lent-page-after-fork](lent-page-after-fork.md): A limit: the reader of a pipe sees the first store after a `fork` into a lent page
+- [lent-page-after-fork](lent-page-after-fork.md): The reader of a pipe saw the first store after a `fork` into a lent page
 - [lent-page-corners](lent-page-corners.md): Two corners of the pages that `vmsplice` lends
 - [lent-page-stop-moves](lent-page-stop-moves.md): The stop for a changed lent page depended on the horizon
 - [lent-page-unmasks-line](lent-page-unmasks-line.md): A line that `sendfile` had read was not masked
@@ -558,8 +579,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [low-water-too-early](low-water-too-early.md): TCP was readable before its low-water mark
 - [many-holes-stop-container](many-holes-stop-container.md): Memory that was given back in many holes still counted
-- [many-mappings-are-quadratic](many-mappings-are-quadratic.md): Calls on a mapped file take time in proportion to all mappings
+- [many-mappings-are-quadratic](many-mappings-are-quadratic.md): Calls on a mapped file took time in proportion to all mappings
 - [many-names-never-replay](many-names-never-replay.md): A run with many names fitted its budget, and its replay didn't
+- [many-traces-unseat-keepers](many-traces-unseat-keepers.md): With 400,000 traces the elected keeper kept losing its seat
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-log-unsearched](mapped-log-unsearched.md): A defect passed under a restart policy if its mapped log was renamed, mostly binary or large
 - [mapped-sync-is-quadratic](mapped-sync-is-quadratic.md): Each sync of a mapped file compared all of it
@@ -594,6 +616,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [move-loses-synced-hosts-file](move-loses-synced-hosts-file.md): A new address lost synced lines of `/etc/hosts`
 - [moved-holes-escape-limit](moved-holes-escape-limit.md): Holes that were moved or made executable escaped a container's limit
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
+- [name-decides-verdict](name-decides-verdict.md): A program's name decided its verdict
 - [name-taken-twice-hides-failures](name-taken-twice-hides-failures.md): A failing sweep vanished behind another of the same name
 - [named-errors-unrecognised](named-errors-unrecognised.md): Go's logged panics and MariaDB's errors were not taken to name the disk
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
@@ -610,12 +633,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [new-stack-beyond-limit](new-stack-beyond-limit.md): A new program's stack was larger than a small limit
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
+- [no-break-space-unnamed](no-break-space-unnamed.md): A no-break space gave an error that did not name it
 - [no-default-gateway](no-default-gateway.md): The default route had no gateway
 - [no-home-no-receipts](no-home-no-receipts.md): With no `HOME`, a store's rollback went unnoticed
 - [no-host-unreachable](no-host-unreachable.md): No call ever gave EHOSTUNREACH
-- [nocopy-volume-filled](nocopy-volume-filled.md): Open: `nocopy` doesn't keep an image out of a volume
+- [nocopy-volume-filled](nocopy-volume-filled.md): `nocopy` didn't keep an image out of a volume
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [nodes-read-all-sockets](nodes-read-all-sockets.md): Store nodes that shared a machine slowed each other down, until none started in time
+- [nohz-full-digest](nohz-full-digest.md): A second digest was suspected under `nohz_full`
 - [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-backup-ends-warning](old-backup-ends-warning.md): A backup of a skipped journal ended the warning
@@ -650,7 +675,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [orphan-rerun-screens-for-ever](orphan-rerun-screens-for-ever.md): A seed of which only a rerun was left was screened for ever
 - [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
 - [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
-- [other-threads-end-unheard](other-threads-end-unheard.md): A limit: the end of a Ruby or Perl thread is no report
+- [other-threads-end-unheard](other-threads-end-unheard.md): The end of a Ruby or Perl thread was no report
 - [other-variable-wins-endpoint](other-variable-wins-endpoint.md): `AWS_ENDPOINT_URL_S3` silently replaced `AWS_ENDPOINT`
 - [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
 - [output-filter-fails-client](output-filter-fails-client.md): A filter of a client's output failed the run
@@ -665,7 +690,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [own-folder-bars-resume](own-folder-bars-resume.md): A sweep's own folder kept it from going on
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
 - [own-secret-makes-bind-shared](own-secret-makes-bind-shared.md): A service shared its bind with its own secret
-- [own-secret-misses-write](own-secret-misses-write.md): Open: a service's secret misses what it writes through a bind
+- [own-secret-misses-write](own-secret-misses-write.md): A service's secret missed what it wrote through a bind
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
 - [own-words-quote-error](own-words-quote-error.md): A panic passed if its message quoted an error of the system
 - [pack-error-unconfirmed](pack-error-unconfirmed.md): A packed run ended with an error that the unpacked run doesn't have
@@ -713,6 +738,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
+- [plugin-carries-distant-dates](plugin-carries-distant-dates.md): A distant date brought the real clock into a simulation
 - [plugin-carries-real-clock](plugin-carries-real-clock.md): A test's parameter brought the real date into its simulation
 - [plugin-changes-shadow-defaults](plugin-changes-shadow-defaults.md): Plugin changes shadow defaults
 - [plugin-disables-basic-config](plugin-disables-basic-config.md): The plugin disabled `logging.basicConfig`
@@ -720,7 +746,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [plugin-lacks-cache](plugin-lacks-cache.md): pytest's cache fixture was missing
 - [plugin-option-moves-rootdir](plugin-option-moves-rootdir.md): The binary's folder became pytest's rootdir
 - [plugin-parameter-differs-inside](plugin-parameter-differs-inside.md): A test ran with another parameter
-- [plugin-refuses-now-with-fixed-date](plugin-refuses-now-with-fixed-date.md): Open: a parameter with `now()` and a fixed date fails its test
+- [plugin-refuses-now-with-fixed-date](plugin-refuses-now-with-fixed-date.md): A parameter with `now()` and a fixed date failed its test
 - [pod-dns-names-missing](pod-dns-names-missing.md): Pods weren't known by their addresses
 - [pod-keeps-root-files](pod-keeps-root-files.md): Pod keeps root files
 - [pod-log-behind-link-unheard](pod-log-behind-link-unheard.md): A pod's log behind a link was not heard
@@ -735,6 +761,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
 - [post-start-not-awaited](post-start-not-awaited.md): Post start not awaited
 - [powl-traps](powl-traps.md): Every call of glibc's `powl` took a signal
+- [preallocated-range-is-data](preallocated-range-is-data.md): A range that was allocated and never written counted as data
 - [prefix-read-as-url](prefix-read-as-url.md): `s3://b/build#41` and `s3://b/build#42` were one store
 - [prefixed-loop](prefixed-loop.md): A `loop` with a prefix showed the address of the code cache
 - [prefixed-traceback-passes](prefixed-traceback-passes.md): A traceback with a prefix on each line, or logged as a list, passed
@@ -748,7 +775,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
-- [probe-blames-side-listener](probe-blames-side-listener.md): Open: a probe is credited to the wrong program
+- [probe-blames-side-listener](probe-blames-side-listener.md): A probe is credited to the wrong program
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [probe-timeout-blames-service](probe-timeout-blames-service.md): A probe's children were blamed as daemons
 - [probed-server-status-dropped](probed-server-status-dropped.md): A script dropped the status of a server that a probe had found ready
@@ -773,6 +800,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [quote-in-chain-passes](quote-in-chain-passes.md): A defect passed if its chain of exceptions quoted a peer's traceback
 - [quoted-boundary-never-matches](quoted-boundary-never-matches.md): A pattern in double quotes never matched
 - [quoted-history-skipped](quoted-history-skipped.md): Operations that a logger had quoted were passed over
+- [quoted-report-fails-run](quoted-report-fails-run.md): A copy of a manual that quotes a panic failed the run
 - [quoted-traceback-blamed](quoted-traceback-blamed.md): A client was blamed for a stranger's traceback that its exception quoted on stderr
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [range-ends-beyond-user-space](range-ends-beyond-user-space.md): A transfer whose range only ended beyond user space went ahead
@@ -791,7 +819,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
 - [reboot-ends-inward-hold](reboot-ends-inward-hold.md): A reboot ended a hold of all that comes in
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
+- [reboot-storm](reboot-storm.md): Chaos cut a host's power hundreds of times in one seed
 - [rebuild-mixes-builds](rebuild-mixes-builds.md): A rebuild during a sweep mixed two builds
+- [rebuilt-image-ignored](rebuilt-image-ignored.md): A second import ran the old build
 - [rebuilt-late-file-fails-seed](rebuilt-late-file-fails-seed.md): A file that a build deleted and wrote again failed seeds for good
 - [records-miss-new-address](records-miss-new-address.md): The scenario's own DNS records kept a host's old address
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
@@ -800,7 +830,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [relative-docker-config-lost](relative-docker-config-lost.md): A relative DOCKER_CONFIG was lost
-- [relay-by-name-hides-death](relay-by-name-hides-death.md): Open: a relay that opens its input by name hides a sign's author
+- [relay-by-name-hides-death](relay-by-name-hides-death.md): A relay that opens its input by name hides a sign's author
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
 - [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
 - [relayed-sign-hides-server](relayed-sign-hides-server.md): A dead server passed behind `tee`
@@ -816,6 +846,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [repair-replaces-failures](repair-replaces-failures.md): A repair turned two failures into passes
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
+- [replaced-copy-unseen](replaced-copy-unseen.md): A shelf missed a file that was moved over a copy
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [replay-exceeds-budget](replay-exceeds-budget.md): A run that just fitted its `memory_budget` couldn't be replayed
@@ -853,7 +884,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rollback-at-end-passes](rollback-at-end-passes.md): A sweep passed with results that had gone back
 - [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
 - [rollback-strands-sweep](rollback-strands-sweep.md): A sweep waited for an order that had gone back
-- [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counts as finished until something reads it
+- [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counted as finished until something read it
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
 - [rotten-header-called-newer](rotten-header-called-newer.md): One rotten bit made a journal seem to be a later release's
@@ -861,18 +892,20 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rotten-pull-never-mended](rotten-pull-never-mended.md): A damaged pull was never mended
 - [rotten-result-never-remade](rotten-result-never-remade.md): A large result that had rotted was not made again
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
+- [rseq-cpu-not-rewritten](rseq-cpu-not-rewritten.md): A correct MongoDB crashed, since a thread's `rseq` area was not rewritten
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
 - [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
 - [running-program-mode-3](running-program-mode-3.md): A running program could not be opened with access mode 3
 - [running-program-written](running-program-written.md): A running program could be written once it was no longer executable
 - [runs-crowd-out-mappings](runs-crowd-out-mappings.md): Scattered stores left too little room for a process's own mappings
+- [s3-endpoint-variable](s3-endpoint-variable.md): `AWS_ENDPOINT_URL_S3` could name no plain HTTP store
 - [s3-mismatches](s3-mismatches.md): The S3 client misread three of Amazon's answers
 - [same-length-hides-defect](same-length-hides-defect.md): A defect passed if its program logged as many bytes without it
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
 - [sampled-ticks-two-digests](sampled-ticks-two-digests.md): A job near the limit had two digests
 - [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
 - [scattered-stores-pass-disk-size](scattered-stores-pass-disk-size.md): Scattered stores outgrew the disk, and passed
-- [scattered-zeros-take-no-room](scattered-zeros-take-no-room.md): Zeros that a scattered loop stores take no room
+- [scattered-zeros-take-no-room](scattered-zeros-take-no-room.md): Zeros that a scattered loop stored took no room
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [screened-seed-never-rerun](screened-seed-never-rerun.md): A higher `--rerun-percent` passed over seeds that had kept no trace
 - [screened-seed-waits-unseen](screened-seed-waits-unseen.md): A screened seed that waited for a file was run without end
@@ -892,6 +925,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [seed-left-to-hung-worker](seed-left-to-hung-worker.md): A seed that had failed once was left to a hung worker
 - [seeds-differ-before-fork](seeds-differ-before-fork.md): Seeds differed before their fork
 - [segment-selector](segment-selector.md): A segment selector gave two digests
+- [self-driving-package-passes](self-driving-package-passes.md): An imported package passed with a false assertion
 - [sent-report-passes](sent-report-passes.md): A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
 - [service-leads-to-test-pod](service-leads-to-test-pod.md): Service leads to test pod
@@ -909,15 +943,15 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
 - [shared-copies-part-at-power-cut](shared-copies-part-at-power-cut.md): A power cut parted the copies of a shared volume
 - [shared-folder-rename-hides-writes](shared-folder-rename-hides-writes.md): A renamed shared folder hid another's writes
-- [shared-folder-time-stands](shared-folder-time-stands.md): A shared folder's time misses another's renames and removals
+- [shared-folder-time-stands](shared-folder-time-stands.md): A shared folder's time missed another's renames and removals
 - [shared-folder-watch-misses](shared-folder-watch-misses.md): A watch on a shared folder missed changes of its files
 - [shared-hard-link-hides-change](shared-hard-link-hides-change.md): A hard link hides a change in a shared volume
 - [shared-idle-look-stops-run](shared-idle-look-stops-run.md): A look whose answer is ignored stops a run
 - [shared-lock-has-two-holders](shared-lock-has-two-holders.md): A lock on a shared volume had two holders
 - [shared-log-credits-others-lines](shared-log-credits-others-lines.md): A host was credited with another's lines of a common log
-- [shared-mkdir-overtakes-rename](shared-mkdir-overtakes-rename.md): Open: a new folder in a shared volume outlasts earlier changes
+- [shared-mkdir-overtakes-rename](shared-mkdir-overtakes-rename.md): A new folder in a shared volume outlasted earlier changes
 - [shared-mkdir-stops-run](shared-mkdir-stops-run.md): Two services can't both make one shared folder
-- [shared-mount-point-missing](shared-mount-point-missing.md): A mount point in a shared volume is missing in the other copies
+- [shared-mount-point-missing](shared-mount-point-missing.md): A mount point in a shared volume was missing in the other copies
 - [shared-news-syncs-all](shared-news-syncs-all.md): News of a shared volume hid a missing sync
 - [shared-size-and-mode-missed](shared-size-and-mode-missed.md): A stale size or mode in a shared volume passed
 - [shared-store-never-races](shared-store-never-races.md): A stalled job was never raced while its store had other work
@@ -948,7 +982,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shutdown-blames-finished-helper](shutdown-blames-finished-helper.md): A helper's answer was taken for a failure
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
 - [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
-- [sick-machine-checker-believed](sick-machine-checker-believed.md): A checker's failure on a sick machine is believed
+- [sick-machine-checker-believed](sick-machine-checker-believed.md): A checker's failure on a sick machine was believed
 - [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
 - [side-programs-blamed-at-stop](side-programs-blamed-at-stop.md): Programs beside a server were blamed at its stop
 - [sidecar-awaited-until-ready](sidecar-awaited-until-ready.md): Sidecar awaited until ready
@@ -964,12 +998,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [skippable-frame-refused](skippable-frame-refused.md): Skippable frame refused
 - [slow-disk-copy-hangs](slow-disk-copy-hangs.md): A copy between two slow files never returned
-- [slow-disk-wakes-all](slow-disk-wakes-all.md): Under `slow_disk`, each finished sync wakes every waiter
+- [slow-disk-wakes-all](slow-disk-wakes-all.md): Under `slow_disk`, each finished sync woke every waiter
 - [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
 - [slow-msync-copies-whole-file](slow-msync-copies-whole-file.md): A slow `msync` compared the whole file
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
 - [slow-poller-never-counted](slow-poller-never-counted.md): A worker that polled seldom froze all hosts
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
+- [slow-store-multiplies-writes](slow-store-multiplies-writes.md): A slow link got a write for every shelf
 - [slow-sync-covers-later-writes](slow-sync-covers-later-writes.md): A slow sync also saved what was written while it waited
 - [slow-whole-sync-covers-later-writes](slow-whole-sync-covers-later-writes.md): A slow `sync`, `syncfs` or synchronous write saved later writes
 - [slow-write-cancelled](slow-write-cancelled.md): A write that had been made was called cancelled
@@ -980,6 +1015,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
 - [snapshot-exceeds-budget](snapshot-exceeds-budget.md): A snapshot of a preforking server took many times its budget
 - [snapshot-of-skipped-journal](snapshot-of-skipped-journal.md): A snapshot of a skipped keeper's whole disk ended the warning
+- [snapshot-unsaved-near-budget](snapshot-unsaved-near-budget.md): A snapshot is sometimes not saved near the memory budget
 - [snapshot-unused-on-6.1](snapshot-unused-on-6.1.md): A restored run could begin again from time zero
 - [snmp6-short](snmp6-short.md): `/proc/net/snmp6` lacked most of its keys
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
@@ -1000,6 +1036,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [spinning-daemon-stopped](spinning-daemon-stopped.md): A daemon that had polled and then slept stopped the run
 - [spinning-handover-freezes](spinning-handover-freezes.md): Threads that handed over by spinning froze all hosts
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
+- [split-placeholder-passes](split-placeholder-passes.md): A placeholder with a space reached the program in halves
 - [split-sweep-passes](split-sweep-passes.md): A split sweep passed, and went on
 - [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
 - [spool-outlives-power-cut](spool-outlives-power-cut.md): A spooled report was taken for an old copy after a power cut
@@ -1016,6 +1053,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stalled-control-two-digests](stalled-control-two-digests.md): A control that ran out of real time gave a slow machine another digest
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
+- [start-date](start-date.md): A server that refuses the year 2000 could not be started
 - [stat-error-holes-stored-file](stat-error-holes-stored-file.md): One failed `stat` of the real disk left a gap in a stored file
 - [state-folder-changes-home](state-folder-changes-home.md): The first sweep changed what guests saw of a home directory
 - [stated-differences](stated-differences.md): Differences from Linux that only the manual tells of
@@ -1040,6 +1078,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stop-after-outruns-hold](stop-after-outruns-hold.md): `stop_after` passed in the middle of a computation
 - [stop-after-spares-daemon](stop-after-spares-daemon.md): `stop_after` excused a daemon from its shutdown
 - [stop-excuses-silent-zombie](stop-excuses-silent-zombie.md): A later fault excused a dead worker
+- [stop-faults-is-missing](stop-faults-is-missing.md): A workload could not stop the faults
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
 - [stopped-reader-blames-filter](stopped-reader-blames-filter.md): A stop blames the filter whose reader it has ended
 - [store-dated-late](store-dated-late.md): A store through a mapping was dated by the next look at its file
@@ -1076,6 +1115,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [tee-excuses-sigpipe](tee-excuses-sigpipe.md): A `tee` excused a `SIGPIPE` from a socket
 - [tee-hides-assertion](tee-hides-assertion.md): A pipe into `tee` hid an assertion from a restart policy
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
+- [temporary-name-idles-fleet](temporary-name-idles-fleet.md): A guest's `mkstemp` left every seed waiting
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
 - [terminal-flow](terminal-flow.md): A key undid `tcflow`, and `TIOCNOTTY` left a job stopped
 - [test-project-corners](test-project-corners.md): Small differences that the Linux Test Project found
@@ -1088,9 +1128,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
-- [tmpfs-load-unseen](tmpfs-load-unseen.md): A limit: a load on tmpfs is unseen if its mapping is executable
+- [tmpfs-load-unseen](tmpfs-load-unseen.md): A load on tmpfs was unseen if its mapping was executable
 - [tmpfs-store-dated](tmpfs-store-dated.md): A store on tmpfs dated its file where Linux's doesn't
-- [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): A limit: on tmpfs a hole can stay a hole in a very scattered loop
+- [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): On tmpfs a hole could stay a hole in a very scattered loop
 - [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
 - [torn-backup-counts](torn-backup-counts.md): `store status` counted the copies on a torn backup
 - [touched-file-stops-sweep](touched-file-stops-sweep.md): A `touch` stopped a sweep, and a deleted file failed its seeds
@@ -1111,6 +1151,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [two-retirements-stop-fleet](two-retirements-stop-fleet.md): Two retirements at once left one shelf
 - [two-stalled-workers](two-stalled-workers.md): A job waited for good for two stalled workers
 - [udp-send-gives-no-edge](udp-send-gives-no-edge.md): A datagram to the same host gave its sender no edge
+- [unasked-instructions](unasked-instructions.md): An instruction beyond the model gave a second digest
 - [undecided-called-passed](undecided-called-passed.md): An undecided seed is stored as a pass
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [undeletable-copy-stops-repair](undeletable-copy-stops-repair.md): A copy that couldn't be deleted kept its blob from being mended
@@ -1171,6 +1212,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
 - [vendor-results-silent](vendor-results-silent.md): `rsqrtps` and `rcpps` gave the vendor's own results
 - [venv-source-taken-for-report](venv-source-taken-for-report.md): Making a virtual environment failed the run
+- [venv-starts-slowly](venv-starts-slowly.md): A virtual environment started slowly unless its times were kept
 - [verify-misdescribed](verify-misdescribed.md): The page on `verify` misdescribed its check of bandwidth (K72)
 - [verify-skips-new-seeds](verify-skips-new-seeds.md): `sweep --verify` ran no new seed, and passed
 - [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
@@ -1180,6 +1222,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
 - [volume-stays-moved](volume-stays-moved.md): After a reboot, a volume was not at its place
 - [volumes-from-seeded-backwards](volumes-from-seeded-backwards.md): An inherited volume was filled from the heir's image
+- [voter-holds-up-full-reads](voter-holds-up-full-reads.md): A keeper that kept its vote held up reads from full keepers
 - [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
 - [waiter-blamed](waiter-blamed.md): A process was blamed for waiting on a step that a fault had halted
 - [waiter-never-returns](waiter-never-returns.md): A server waited for ever for a sidecar that was shut down

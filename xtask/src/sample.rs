@@ -69,9 +69,12 @@ fn types() -> Result<String> {
     trace!(
         Event,
         record::Action,
+        record::DiskHarm,
         record::Dropped,
         record::FileKind,
         record::Hold,
+        record::ReadyKind,
+        record::Stage,
         record::State,
         record::Status,
         record::Stream,

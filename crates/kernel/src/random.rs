@@ -23,7 +23,7 @@ impl BootNumber {
 
 /// The source of the random bytes that programs get.
 pub struct Entropy {
-    pub stream: Random,
+    stream: Random,
     /// How many of the plan's reseeds the stream has followed.
     reseeds_followed: usize,
 }
@@ -31,6 +31,11 @@ pub struct Entropy {
 impl Entropy {
     pub fn new(stream: Random) -> Self {
         Self { stream, reseeds_followed: 0 }
+    }
+
+    /// Goes on with `stream`, until the plan's next reseed.
+    pub fn switch_to(&mut self, stream: Random) {
+        self.stream = stream;
     }
 }
 

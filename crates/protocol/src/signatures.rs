@@ -193,7 +193,7 @@ pub static SIGNATURES: &[(u16, &str, &[Kind])] = &[
     (184, "tuxcall", &[Pointer, Pointer, Pointer, Pointer, Pointer, Pointer]),
     (185, "security", &[Pointer, Pointer, Pointer, Pointer, Pointer, Pointer]),
     (186, "gettid", &[]),
-    (187, "readahead", &[Descriptor, Long, Unsigned]),
+    (187, "readahead", &[Descriptor, Long, Long]),
     (188, "setxattr", &[Text, Text, Pointer, Unsigned, Flags]),
     (189, "lsetxattr", &[Text, Text, Pointer, Unsigned, Flags]),
     (190, "fsetxattr", &[Descriptor, Text, Pointer, Unsigned, Flags]),

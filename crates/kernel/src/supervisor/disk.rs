@@ -1,7 +1,7 @@
 //! The supervisor's side of the faults of a disk: which are in force, and what they have done to whom.
 
 use linux_raw_sys::general as linux;
-use tidelock_protocol::record::{DiskError, Harm};
+use tidelock_protocol::record::{DiskError, DiskHarm};
 use tidelock_protocol::world::{DiskFault, HostFault};
 
 use super::service;
@@ -54,17 +54,17 @@ pub fn is_server_with_disk_error(kernel: &Kernel) -> bool {
     })
 }
 
-fn harm_of_call(kernel: &mut Kernel) -> Harm {
+fn harm_of_call(kernel: &mut Kernel) -> DiskHarm {
     match kernel.context().call().map(|call| call.number as u32) {
-        Some(linux::__NR_statfs | linux::__NR_fstatfs) => Harm::SawNoRoom,
+        Some(linux::__NR_statfs | linux::__NR_fstatfs) => DiskHarm::SawNoRoom,
         Some(
             linux::__NR_read
             | linux::__NR_pread64
             | linux::__NR_readv
             | linux::__NR_preadv
             | linux::__NR_preadv2,
-        ) => Harm::FailedRead,
-        _ => Harm::FailedChange,
+        ) => DiskHarm::FailedRead,
+        _ => DiskHarm::FailedChange,
     }
 }
 

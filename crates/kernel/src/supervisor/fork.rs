@@ -38,7 +38,7 @@ pub fn rekey(kernel: &mut Kernel) {
     let stream = |purpose: &str| {
         Random::new(fork.seed_after, name, &format!("{purpose} after the fork, in boot {boot}"))
     };
-    kernel.entropy.stream = stream("entropy");
+    kernel.entropy.switch_to(stream("entropy"));
     kernel.scheduler.rekey(stream);
     kernel.network.rekey(stream);
     disk::rekey(&mut kernel.filesystem, stream("disk"));

@@ -72,14 +72,14 @@ pub struct DiskError {
     /// The end of that fault, or of a repair that is under way if that comes later.
     pub fault_ends: Instant,
     /// The worst of this error, and of those that its start has had before.
-    pub harm: Harm,
+    pub harm: DiskHarm,
     /// It came within the first second in which its start was free to run.
     pub is_early: bool,
 }
 
 /// What an error of the disk has done, the least first. Only the last can have left anything half written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Harm {
+pub enum DiskHarm {
     SawNoRoom,
     FailedRead,
     FailedChange,

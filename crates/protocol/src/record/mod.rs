@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 pub use self::chunk::{Chunk, Column, Frame, Header, Label};
 pub use self::circumstances::{
-    Circumstances, Deeds, DiskError, GivingUp, Harm, ReadyKind, Senders, Stage,
+    Circumstances, Deeds, DiskError, DiskHarm, GivingUp, ReadyKind, Senders, Stage,
 };
 pub use self::counts::Counts;
 pub use self::decode::{Decoded, Decoder};

@@ -5,7 +5,7 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{GivingUp, Harm};
+use super::{DiskHarm, GivingUp};
 use crate::Instant;
 use crate::world::container::ProbeRole;
 
@@ -135,9 +135,9 @@ impl fmt::Display for Action {
             Self::BreaksBudget => "loses a process to its budget of memory",
             Self::MayFitBudget => "may not have touched all the memory that is held against it",
             Self::HasMet(giving_up) => match giving_up.error.harm {
-                Harm::SawNoRoom => "has only been shown a full disk",
-                Harm::FailedRead => "has only had reads fail",
-                Harm::FailedChange => "has had a change to the disk fail",
+                DiskHarm::SawNoRoom => "has only been shown a full disk",
+                DiskHarm::FailedRead => "has only had reads fail",
+                DiskHarm::FailedChange => "has had a change to the disk fail",
             },
             Self::PassesProbe(role) => return write!(f, "passes its {}", role.name()),
             Self::FailsProbe(role) => return write!(f, "fails its {}", role.name()),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::{GivingUp, Harm, ReadyKind, Stage, Status};
+use tidelock_protocol::record::{DiskHarm, GivingUp, ReadyKind, Stage, Status};
 use tidelock_protocol::world::ProcessPlan;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_scenario::FinalState;
@@ -185,7 +185,7 @@ impl Ending<'_> {
 
     /// Whether it gives up for a full disk, before any call of its start has failed.
     pub fn sees_no_room(&self) -> bool {
-        self.prompt_exit().is_some_and(|giving_up| giving_up.error.harm == Harm::SawNoRoom)
+        self.prompt_exit().is_some_and(|giving_up| giving_up.error.harm == DiskHarm::SawNoRoom)
     }
 
     /// Whether it gives up before it has served anybody, and only reads of its start have failed.
@@ -194,7 +194,7 @@ impl Ending<'_> {
             return false;
         };
         let is_new = error.is_early && !has_sent;
-        error.harm == Harm::FailedRead
+        error.harm == DiskHarm::FailedRead
             && match ready {
                 ReadyKind::Started => is_new,
                 ReadyKind::Finished => false,

@@ -321,6 +321,7 @@ pub fn run(
 
     let mut cpu_before_kill = Duration::ZERO;
     let mut was_short_of_memory = false;
+    let _thrift = memory::thrift_for(options);
     let mut guests_cpu = thread::scope(|scope| {
         // Whatever ends this closure, the reaper must then find no guest left.
         let _kill = guests.kill_on_drop();

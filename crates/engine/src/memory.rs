@@ -15,13 +15,17 @@ pub use crate::census::Census;
 use crate::census::thread_cpu;
 use crate::machine::{Gauge, Reading};
 pub use crate::parking::THRIFT;
-use crate::parking::{Parking, RESTLESS_RETURNS, Taker};
+use crate::parking::{Parking, RESTLESS_RETURNS, Taker, Thrift};
 use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
 /// Guests must leave this share of the machine's memory.
 const RESERVE_SHARE: u64 = 32;
 /// What a worker's guests can take between two checks that are a [`WATCH_PERIOD`] apart.
 const BURST_BYTES: u64 = 128 << 20;
+/// What a worker's part of the engine's heap takes and doesn't use, if it is in huge pages.
+const SLACK_BYTES: u64 = 8 << 20;
+/// Parking starts when this share of the budget is left.
+const HEADROOM_SHARE: u64 = 16;
 /// How often a run that could soon reach a limit is checked.
 const NEAR_PERIOD: Duration = Duration::from_millis(10);
 /// A census takes at most this share of one processor, or the second if the run may have reached a limit.
@@ -46,6 +50,13 @@ const DISTURBED_PERIOD: Duration = Duration::from_millis(1);
 /// The message names so many programs, if each takes this share of the whole.
 const NAMED_PROGRAMS: usize = 3;
 const NAMED_SHARE: u64 = 50;
+
+/// To be called before the workers start. The unused parts of huge pages can't be parked or given back later, so a
+/// run does without them if they alone could fill its budget's headroom.
+pub(crate) fn thrift_for(options: Options) -> Option<Thrift> {
+    let headroom_bytes = options.memory_budget_bytes? / HEADROOM_SHARE;
+    (headroom_bytes < SLACK_BYTES * options.workers as u64).then(Thrift::begin)
+}
 
 pub(crate) struct Guard {
     options: Options,
@@ -188,7 +199,7 @@ impl Guard {
 
     fn budget(&self) -> Limit {
         let most_bytes = self.options.memory_budget_bytes.unwrap_or(u64::MAX);
-        Limit { start_bytes: most_bytes - most_bytes / 16, most_bytes, is_budget: true }
+        Limit { start_bytes: most_bytes - most_bytes / HEADROOM_SHARE, most_bytes, is_budget: true }
     }
 
     fn limit(&self, spare_bytes: u64) -> Limit {

@@ -24,4 +24,14 @@ These are CPU seconds of an unoptimised build on a loaded machine, three runs ea
 | the PostgreSQL example | 6.9, 5.5, 5.6 | 6.1, 5.3, 4.6 | |
 | three JVMs that only start, one run | 2.0 | 2.8 | |
 
-So each Redis costs about 3 ms more for each simulated second in that build, whose test for zeros isn't vectorised. The JVMs pay for their first look, which takes a real fault for each untouched page of the heap. On a machine with no swap, `mincore` could say which pages need not be read. That was not built.
+So each Redis cost about 3 ms more for each simulated second in that build. The JVMs pay for their first look, which takes a real fault for each untouched page of the heap. On a machine with no swap, `mincore` could say which pages need not be read. That was not built.
+
+**Where the time went.** By `perf`, about half of what Redis paid was for the pages of zeros: each look cleared a buffer, copied the page into it, and tested the words one by one.
+Now the shim tests a page where it lies, with SSE2. The answer is the same, and so is the example's digest. These are CPU seconds in the shim, for the Redis example with one worker, three runs each in turn:
+
+| the quick shim, with a copy | the quick shim, in place | the release of `2d8b375`, which never looks |
+|---|---|---|
+| 0.68, 0.58, 0.62 | 0.45, 0.43, 0.40 | 0.10, 0.09, 0.10 |
+
+The last column is an optimised shim, so most of that gap is the build's. Of what is left, 0.07 s is the test for zeros, which no build makes faster, and up to 0.10 s is spent in maps and iterators, such as a look's walk over the mappings.
+An optimised shim was not measured. A smaller ration would cut the first part, but would make the figures less true, and was not tried.

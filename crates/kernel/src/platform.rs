@@ -21,6 +21,8 @@ pub use tidelock_protocol::registers::Registers;
 
 pub trait Platform {
     fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress>;
+    /// Whether the `page` can be read, and has a byte that isn't zero.
+    fn has_data(&self, page: u64) -> bool;
     /// The caller has checked that the address is the guest's.
     fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress>;
 

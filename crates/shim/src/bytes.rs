@@ -55,9 +55,17 @@ global_asm!(
     ".endm",
     //
     ".text",
-    ".globl memcpy, memmove, memset, memcmp, bcmp, guest_copy, guest_copy_failed",
+    ".globl memcpy, memmove, memset, memcmp, bcmp, guest_copy, guest_page_has_data, guest_copy_failed",
     ".p2align 6",
     "guest_copy: COPY",
+    "guest_page_has_data:",
+    "    lea rcx, [rdi + 4096]; pxor xmm2, xmm2",
+    "2:  movdqa xmm0, [rdi]; movdqa xmm1, [rdi + 16]; por xmm0, [rdi + 32]; por xmm1, [rdi + 48]",
+    "    por xmm0, [rdi + 64]; por xmm1, [rdi + 80]; por xmm0, [rdi + 96]; por xmm1, [rdi + 112]",
+    "    por xmm0, xmm1; pcmpeqb xmm0, xmm2; pmovmskb eax, xmm0",
+    "    cmp eax, 0xffff; jne 3f",
+    "    add rdi, 128; cmp rdi, rcx; jb 2b",
+    "3:  cmp eax, 0xffff; setne al; ret",
     "guest_copy_failed: xor eax, eax; ret",
     //
     ".p2align 6",
@@ -97,10 +105,12 @@ global_asm!(
 unsafe extern "C" {
     /// Like `memcpy`, but returns null if it faults.
     pub fn guest_copy(to: *mut u8, from: *const u8, bytes: usize) -> *mut u8;
+    /// Whether the aligned `page` has a byte that isn't zero. Returns false if it faults.
+    pub fn guest_page_has_data(page: *const u8) -> bool;
     fn guest_copy_failed();
 }
 
-/// Where to go on after a fault at `rip`, if that is in [`guest_copy`].
+/// Where to go on after a fault at `rip`, if that is in [`guest_copy`] or [`guest_page_has_data`].
 pub fn recovery_from(rip: u64) -> Option<u64> {
     let (start, failed) = (guest_copy as *const () as u64, guest_copy_failed as *const () as u64);
     (start..failed).contains(&rip).then_some(failed)

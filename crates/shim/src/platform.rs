@@ -68,6 +68,11 @@ impl Platform for RealPlatform {
         unsafe { copy(address, into.as_mut_ptr(), address as *const u8, into.len()) }
     }
 
+    fn has_data(&self, page: u64) -> bool {
+        // SAFETY: it writes nothing, and a fault is caught.
+        !pack::is_neighbours(page) && unsafe { bytes::guest_page_has_data(page as *const u8) }
+    }
+
     fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
         // SAFETY: the kernel writes only where it has found the address to be the guest's.
         unsafe { copy(address, address as *mut u8, from.as_ptr(), from.len()) }

@@ -269,15 +269,16 @@ fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
 
 /// Whether a `page` of `mapping`, in the present address space, has a byte that isn't zero.
 fn has_data(platform: &dyn Platform, mapping: &Mapping, page: u64) -> bool {
-    let mut words = [0_u64; PAGE_BYTES as usize / size_of::<u64>()];
+    let Some(extent) = mapping.extent().filter(|_| mapping.is_shared_memory()) else {
+        return platform.has_data(page);
+    };
+    // To read a hole through the mapping would fill it.
     let offset = mapping.offset_at(page);
-    match mapping.extent().filter(|_| mapping.is_shared_memory()) {
-        // To read a hole through the mapping would fill it.
-        Some(extent) if extent.skip_hole(offset) >= offset + PAGE_BYTES => return false,
-        Some(extent) => extent.read(offset, words.as_mut_bytes()),
-        None if platform.read(page, words.as_mut_bytes()).is_err() => return false,
-        None => {}
+    if extent.skip_hole(offset) >= offset + PAGE_BYTES {
+        return false;
     }
+    let mut words = [0_u64; PAGE_BYTES as usize / size_of::<u64>()];
+    extent.read(offset, words.as_mut_bytes());
     words.iter().fold(0, |any, word| any | word) != 0
 }
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_kernel::{Platform, SpaceId};
 use tidelock_protocol::home::Home;
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{Answer, Content, Extent, Kind, Question, push_entry};
 use tidelock_protocol::shell::{Message, Reply};
 use tidelock_protocol::spill::SpilledPage;
@@ -104,6 +105,11 @@ impl Machine {
 }
 
 impl Platform for Machine {
+    fn has_data(&self, page: u64) -> bool {
+        let mut bytes = [0; PAGE_BYTES as usize];
+        Platform::read(self, page, &mut bytes).is_ok() && bytes != [0; _]
+    }
+
     fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
         let State { processes, files, .. } = &*self.state();
         processes.get(&self.here.get()).ok_or(BadAddress)?.memory.read(files, address, into)

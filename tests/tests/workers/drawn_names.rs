@@ -58,6 +58,18 @@ fn workers_finish_a_detached_sweep_and_learn_no_name_in_the_folder() {
 }
 
 #[test]
+fn the_second_run_is_of_another_seed_though_the_first_is_due_for_a_rerun() {
+    let rig = rig("mktemp /scenario/data/state.XXXXXX");
+    end(rig.submit("sweep", "sweep s.yaml --lease 1s --store store --seeds 1..6 --detach"))
+        .expect(0);
+    let _worker = rig.worker("one", "");
+    eventually("none is pending", || {
+        !rig.fleet.as_reader("results store --all").stdout.contains("pending")
+    });
+    assert_eq!(rig.finished(), 6);
+}
+
+#[test]
 fn an_attached_submitter_makes_only_one_more_run() {
     let rig = rig("mktemp /scenario/data/state.XXXXXX");
     let _worker = rig.worker("one", "");

@@ -12,10 +12,12 @@ impl Submitter {
     /// then wait for a submitter that has left. Only a second run shows that, so it makes one, and stores no result.
     pub(super) async fn find_drawn_names(&self) -> Result<()> {
         let runner = &self.local_runner;
-        let (Some(origin), Some(run)) = (&runner.origin, self.outstanding.first()) else {
+        let has_result = |history: &Arc<History>| history.results().next().is_some();
+        // The first run may be outstanding too, for its rerun, and would draw the same names.
+        let unmade = self.outstanding.iter().find(|run| !has_result(&self.feed.fold.history(run)));
+        let (Some(origin), Some(run)) = (&runner.origin, unmade) else {
             return Ok(());
         };
-        let has_result = |history: &Arc<History>| history.results().next().is_some();
         let results = self.feed.fold.lock().survey.values().filter(has_result).take(2).count();
         if results == 1
             && origin.seen().misses().next().is_some()

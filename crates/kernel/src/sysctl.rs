@@ -30,10 +30,15 @@ impl Limit {
 pub struct Sysctl {
     written: BTreeMap<Limit, u64>,
     /// Whether this boot has been given the scenario's `sysctls`.
-    pub has_planned_values: bool,
+    has_planned_values: bool,
 }
 
 impl Sysctl {
+    /// Returns true once in each boot, when the scenario's `sysctls` are to be written.
+    pub fn begin_planned_values(&mut self) -> bool {
+        !core::mem::replace(&mut self.has_planned_values, true)
+    }
+
     pub fn get(&self, limit: Limit) -> u64 {
         self.written.get(&limit).copied().unwrap_or(limit.default())
     }

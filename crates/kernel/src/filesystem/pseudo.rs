@@ -445,7 +445,7 @@ impl Object for PseudoHandle {
 /// Writes the scenario's `sysctls`, unless this boot has them already. Only a process can look a path up, so the first
 /// to start does it. Returns the first setting that the kernel lacks or can't obey, as `NAME=VALUE`.
 pub fn apply_sysctls(kernel: &mut Kernel) -> Result<(), String> {
-    if core::mem::replace(&mut kernel.sysctl.has_planned_values, true) {
+    if !kernel.sysctl.begin_planned_values() {
         return Ok(());
     }
     for (path, value) in kernel.plan.sysctls.clone() {

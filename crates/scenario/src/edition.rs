@@ -9,7 +9,8 @@ pub enum Edition {
     /// a line picks once for the run, and triggers are in the order of their starts.
     UntilFormat7,
     /// Every run starts in 2000, and any file that puts all hosts on a graph has Shadow's defaults. A branch
-    /// keeps the programs' random bytes, and chaos may restart a host any number of times.
+    /// keeps the programs' random bytes, and chaos may restart a host any number of times. Placeholders
+    /// have no arithmetic, and a string of arguments is split within them.
     UntilFormat9,
     Current,
 }
@@ -22,6 +23,8 @@ impl Edition {
         }
         document.general.date.get_or_insert(Date::SHADOWS);
         document.general.reseeds = Some(Vec::new());
+        document.general.arithmetic = Some(false);
+        document.split_within_placeholders();
         if document.has_all_hosts_on_graph() {
             document.general.defaults.get_or_insert(Defaults::Shadow);
         }

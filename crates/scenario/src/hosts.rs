@@ -13,6 +13,7 @@ use tidelock_protocol::HostId;
 use crate::document::values::Address;
 use crate::document::{self, Defaults, Document, Entries, Located, Process, Role, Words};
 use crate::error::{Mistake, Result};
+use crate::placeholders::Syntax;
 
 const MAX_HOSTS: u64 = 1_000_000;
 const MAX_CPUS: u32 = 1024;
@@ -56,6 +57,8 @@ pub struct Hosts {
     pub all: Vec<HostInstance>,
     /// The ids that each name of a host or a group stands for, by that name in lower case.
     named: HashMap<String, Range<u32>>,
+    /// How the hosts' texts are read.
+    pub syntax: Syntax,
 }
 
 impl Hosts {
@@ -63,7 +66,11 @@ impl Hosts {
         let mut entries: Vec<_> = document.hosts.0.iter().enumerate().collect();
         entries.sort_by_key(|(_, (key, host))| (host.role == Some(Role::Driver), key.as_str()));
 
-        let mut hosts = Self { all: Vec::new(), named: HashMap::new() };
+        let syntax = match document.general.arithmetic {
+            Some(false) => Syntax::Plain,
+            _ => Syntax::Arithmetic,
+        };
+        let mut hosts = Self { all: Vec::new(), named: HashMap::new(), syntax };
         for (entry, (key, written)) in entries {
             check_entry(document, key, written)?;
             hosts.add(entry, key, written.count)?;

@@ -115,7 +115,8 @@ impl Document {
     /// All but the seed, and what says which programs run with which arguments, variables, files and jobs.
     pub fn without_programs(&self) -> serde_json::Value {
         fn strip(value: &mut serde_json::Value) {
-            const KEYS: [&str; 11] = [
+            const KEYS: [&str; 12] = [
+                "arithmetic",
                 "fork",
                 "seed",
                 "jobs",
@@ -175,6 +176,9 @@ pub struct General {
     /// From each of these times on, the random bytes that programs ask for also depend on that seed. By default these are the branches.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reseeds: Option<Vec<Branch>>,
+    /// With `false`, programs get formulas in braces as they are written, but for `{index+NUMBER}`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub arithmetic: Option<bool>,
     /// Where relative paths start, and what guests see as `/scenario`. The file's own by default.
     pub folder: Option<String>,
     /// A host's working directory starts with the contents of `hosts/NAME` in this folder.

@@ -14,7 +14,13 @@ const HOLDS_NUL: &str = "this holds a NUL character; remove it";
 
 /// A list of strings, or one string that is split as a shell would split it.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Words(pub Vec<String>);
+#[serde(transparent)]
+pub struct Words(
+    pub Vec<String>,
+    /// What the string gives if it is split within placeholders too.
+    #[serde(skip)]
+    Option<Vec<String>>,
+);
 
 impl JsonSchema for Words {
     fn schema_name() -> Cow<'static, str> {
@@ -75,12 +81,22 @@ fn shell_operator(text: &str) -> Option<char> {
 }
 
 impl Words {
+    pub fn new(words: Vec<String>) -> Self {
+        Self(words, None)
+    }
+
+    pub(super) fn split_within_placeholders(&mut self) {
+        if let Some(words) = self.1.take() {
+            self.0 = words;
+        }
+    }
+
     fn read<'de, D: Deserializer<'de>>(from: D, visitor: WordsVisitor) -> Result<Self, D::Error> {
         let words = from.deserialize_any(visitor)?;
-        if words.iter().any(|word| word.contains('\0')) {
+        if words.0.iter().any(|word| word.contains('\0')) {
             return Err(D::Error::custom(HOLDS_NUL));
         }
-        Ok(Self(words))
+        Ok(words)
     }
 }
 
@@ -92,7 +108,7 @@ impl Located<Words> {
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "+-._~".contains(letter);
         // A list begins with a dash.
         if !matches!(written, "" | "-") && written.chars().all(is_plain) {
-            self.value = Words(vec![written.to_owned()]);
+            self.value = Words::new(vec![written.to_owned()]);
         }
     }
 }
@@ -102,7 +118,7 @@ struct WordsVisitor {
 }
 
 impl<'de> Visitor<'de> for WordsVisitor {
-    type Value = Vec<String>;
+    type Value = Words;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a string or a list of strings")
@@ -118,30 +134,31 @@ impl<'de> Visitor<'de> for WordsVisitor {
             return Err(E::custom(HOLDS_NUL));
         }
         placeholders::split_words(text)
+            .map(|words| Words(words, shlex::split(text)))
             .ok_or_else(|| E::custom("a quote is left open; close it, or write a list of words"))
     }
 
     fn visit_bool<E>(self, truth: bool) -> Result<Self::Value, E> {
-        Ok(vec![truth.to_string()])
+        Ok(Words::new(vec![truth.to_string()]))
     }
 
     fn visit_u64<E>(self, number: u64) -> Result<Self::Value, E> {
-        Ok(vec![number.to_string()])
+        Ok(Words::new(vec![number.to_string()]))
     }
 
     fn visit_i64<E>(self, number: i64) -> Result<Self::Value, E> {
-        Ok(vec![number.to_string()])
+        Ok(Words::new(vec![number.to_string()]))
     }
 
     fn visit_f64<E>(self, number: f64) -> Result<Self::Value, E> {
-        Ok(vec![format!("{number:?}")])
+        Ok(Words::new(vec![format!("{number:?}")]))
     }
 
     fn visit_unit<E>(self) -> Result<Self::Value, E> {
-        Ok(Vec::new())
+        Ok(Words::default())
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, words: A) -> Result<Self::Value, A::Error> {
-        Vec::deserialize(de::value::SeqAccessDeserializer::new(words))
+        Vec::deserialize(de::value::SeqAccessDeserializer::new(words)).map(Words::new)
     }
 }

@@ -63,12 +63,18 @@ impl Document {
             return Err(stop.mistake("the run would be empty", "give it a length, such as `10 s`"));
         }
         document.all_words().for_each(|words| words.keep_spelling(text));
-        let versions = document.hosts.0.iter_mut().flat_map(|(_, host)| &mut host.versions);
-        let versions = versions.flat_map(|versions| &mut versions.0);
-        versions
-            .flat_map(|(_, version)| &mut version.args)
-            .for_each(|words| words.keep_spelling(text));
+        document.arguments_of_versions().for_each(|words| words.keep_spelling(text));
         Ok(document)
+    }
+
+    pub fn split_within_placeholders(&mut self) {
+        self.all_words().for_each(|words| words.value.split_within_placeholders());
+        self.arguments_of_versions().for_each(|words| words.value.split_within_placeholders());
+    }
+
+    fn arguments_of_versions(&mut self) -> impl Iterator<Item = &mut Located<Words>> {
+        let versions = self.hosts.0.iter_mut().flat_map(|(_, host)| &mut host.versions);
+        versions.flat_map(|versions| &mut versions.0).flat_map(|(_, version)| &mut version.args)
     }
 
     fn all_words(&mut self) -> impl Iterator<Item = &mut Located<Words>> {

@@ -248,5 +248,5 @@ fn pick(hosts: &Hosts, fault: &Fault, count: usize, random: &mut Random) -> Resu
     let mut chosen: Vec<_> = (0..count).map(|_| next()).collect();
     chosen.sort_unstable();
     let names = chosen.iter().map(|host| hosts.all[host.index()].name.clone());
-    Ok(Located { value: Words(names.collect()), bytes: 0..0 })
+    Ok(Located { value: Words::new(names.collect()), bytes: 0..0 })
 }

@@ -17,7 +17,7 @@ pub fn as_firewalls(hosts: &Hosts, partition: &Fault) -> Result<Vec<Fault>> {
     let gateway = |host: HostId| hosts.all[host.index()].gateway;
     let names = |side: &[HostId]| {
         let names = side.iter().map(|host| hosts.all[host.index()].name.clone());
-        Some(Located { value: Words(names.collect()), bytes: 0..0 })
+        Some(Located { value: Words::new(names.collect()), bytes: 0..0 })
     };
     let peers = other_side(hosts, partition)?;
     let their_nats = BTreeSet::from_iter(peers.iter().copied().filter_map(gateway));

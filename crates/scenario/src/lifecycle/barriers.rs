@@ -81,7 +81,9 @@ impl<'a> Names<'a> {
         let bytes = words.bytes.clone();
         let hosts = match own.filter(|_| name == ".") {
             Some(own) => vec![own],
-            None => self.hosts.select(Some(&Located { value: Words(vec![name.into()]), bytes }))?,
+            None => {
+                self.hosts.select(Some(&Located { value: Words::new(vec![name.into()]), bytes }))?
+            }
         };
         let wanted = process.map(|it| Located { value: it.to_owned(), bytes: words.bytes.clone() });
         let places = |&host: &HostId| {

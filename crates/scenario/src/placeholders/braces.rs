@@ -8,6 +8,24 @@ use super::arithmetic;
 
 const MAX_PLACEHOLDER_BYTES: usize = 4096;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Syntax {
+    /// Only a word in braces is a candidate.
+    Plain,
+    /// So are a formula, and a list that isn't closed.
+    Arithmetic,
+}
+
+impl Syntax {
+    /// Returns the function that says what to write so that a guest gets a text.
+    pub fn escaper(self) -> fn(&str) -> String {
+        match self {
+            Self::Plain => |text| escape_in(Self::Plain, text),
+            Self::Arithmetic => escape,
+        }
+    }
+}
+
 pub enum Candidate {
     /// From an opening brace to its closing one, within a line.
     Closed(Range<usize>),
@@ -29,8 +47,9 @@ fn begins_list(text: &str) -> bool {
 }
 
 /// Those within others are among them.
-fn candidates(text: &str) -> impl Iterator<Item = Candidate> {
-    text.match_indices('{').filter_map(|(start, _)| {
+fn candidates(syntax: Syntax, text: &str) -> impl Iterator<Item = Candidate> {
+    let computes = syntax == Syntax::Arithmetic;
+    text.match_indices('{').filter_map(move |(start, _)| {
         let rest = &text[start + 1..];
         let may_begin = |first: char| matches!(first, 'a'..='z' | '0'..='9' | '(' | '-');
         if !rest.starts_with(may_begin) || text[..start].ends_with(['$', '%']) {
@@ -43,22 +62,22 @@ fn candidates(text: &str) -> impl Iterator<Item = Candidate> {
             depth == 0
         });
         let Some(length) = length else {
-            return begins_list(rest).then_some(Candidate::Unclosed(start));
+            return (computes && begins_list(rest)).then_some(Candidate::Unclosed(start));
         };
         let is_word = rest.starts_with(|first: char| first.is_ascii_lowercase())
             && rest[word_length(rest)..].starts_with(['}', ':', '+', '.']);
-        let is_candidate = is_word || arithmetic::is_meant(&rest[..length]);
+        let is_candidate = is_word || (computes && arithmetic::is_meant(&rest[..length]));
         is_candidate.then_some(Candidate::Closed(start..start + length + 2))
     })
 }
 
-pub fn next_candidate(text: &str) -> Option<Candidate> {
-    candidates(text).next()
+pub fn next_candidate(syntax: Syntax, text: &str) -> Option<Candidate> {
+    candidates(syntax, text).next()
 }
 
 /// Returns where `text` has the placeholders that may hold spaces, each with what is between its braces.
 fn with_spaces(text: &str) -> impl Iterator<Item = (Range<usize>, &str)> {
-    candidates(text).filter_map(|candidate| {
+    candidates(Syntax::Arithmetic, text).filter_map(|candidate| {
         let Candidate::Closed(braces) = candidate else { return None };
         let inside = &text[braces.start + 1..braces.end - 1];
         (begins_list(inside) || arithmetic::is_meant(inside)).then_some((braces, inside))
@@ -77,8 +96,12 @@ pub fn split_words(text: &str) -> Option<Vec<String>> {
 
 /// What to write in a scenario so that a guest gets `text`.
 pub fn escape(text: &str) -> String {
+    escape_in(Syntax::Arithmetic, text)
+}
+
+fn escape_in(syntax: Syntax, text: &str) -> String {
     let (mut done, mut rest) = (String::new(), text);
-    while let Some(candidate) = next_candidate(rest) {
+    while let Some(candidate) = next_candidate(syntax, rest) {
         let (braces, closer) = match candidate {
             Candidate::Closed(braces) => (braces, "}"),
             Candidate::Unclosed(start) => (start..start + 1, ""),

@@ -13,7 +13,7 @@ use std::ops::Range;
 use tidelock_protocol::world::{CURRENT_ADDRESSES, IPV6_PREFIX};
 
 use self::braces::{Candidate, next_candidate, word_length};
-pub use self::braces::{escape, may_refer_to_others, split_words};
+pub use self::braces::{Syntax, escape, may_refer_to_others, split_words};
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
 
@@ -95,7 +95,7 @@ impl<'a> Filler<'a> {
 
     fn fill(&self, text: &str) -> Result<String> {
         let (mut done, mut rest) = (String::new(), text);
-        while let Some(candidate) = next_candidate(rest) {
+        while let Some(candidate) = next_candidate(self.hosts.syntax, rest) {
             let Range { start, end } = match candidate {
                 Candidate::Closed(braces) => braces,
                 Candidate::Unclosed(start) if rest[..start].ends_with('{') => {
@@ -126,7 +126,8 @@ impl<'a> Filler<'a> {
 
     /// `None` for what only looks a little like a placeholder, such as `{color:red}`.
     fn value_of(&self, inside: &str) -> Result<Option<String>> {
-        if arithmetic::is_meant(inside) {
+        let computes = self.hosts.syntax == Syntax::Arithmetic;
+        if computes && arithmetic::is_meant(inside) {
             return self.computed(inside).map(Some);
         }
         if let Some((_, mark)) = CURRENT_ADDRESSES.iter().find(|(word, _)| *word == inside) {
@@ -136,8 +137,12 @@ impl<'a> Filler<'a> {
             return (self.depth == 0).then(|| Some(mark.to_string())).ok_or_else(in_list);
         }
         let (word, rest) = inside.split_at(word_length(inside));
+        let offset = rest.strip_prefix('+').and_then(|number| number.parse::<u32>().ok());
         Ok(Some(match (word, rest.strip_prefix(':')) {
-            ("index", None) if rest.is_empty() => self.host.index.unwrap_or(0).to_string(),
+            ("index", None) if rest.is_empty() || (!computes && offset.is_some()) => {
+                let index = u64::from(self.host.index.unwrap_or(0));
+                (index + u64::from(offset.unwrap_or(0))).to_string()
+            }
             ("name", None) if rest.is_empty() => self.host.name.clone(),
             ("address" | "address6", None) if rest.is_empty() => address(word, self.host),
             ("dashed", None) if rest.is_empty() => address("address", self.host).replace('.', "-"),
@@ -163,10 +168,7 @@ impl<'a> Filler<'a> {
                 }
             }
             _ if rest.is_empty()
-                || (KNOWN.contains(&word)
-                    && rest
-                        .strip_prefix('+')
-                        .is_some_and(|number| number.parse::<u32>().is_ok()))
+                || (computes && KNOWN.contains(&word) && offset.is_some())
                 || inside.split([':', '.']).any(|it| self.hosts.find(it).is_some()) =>
             {
                 return Err(self.unknown(inside, word));

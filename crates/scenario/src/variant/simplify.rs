@@ -146,7 +146,7 @@ impl Variant<'_> {
             return Vec::new();
         }
         let halves = struck.chunks(struck.len().div_ceil(2)).map(|half| {
-            let names = Words(half.iter().map(|&id| self.host(id).name.clone()).collect());
+            let names = Words::new(half.iter().map(|&id| self.host(id).name.clone()).collect());
             Fault { hosts: Some(Located { value: names, bytes: 0..0 }), ..fault.clone() }
         });
         halves.collect()

@@ -10,7 +10,7 @@ use super::Variant;
 use crate::command::{Commands, Environment};
 use crate::document::{Host, HostOptions, Role};
 use crate::error::Result;
-use crate::placeholders::{Filler, escape, may_refer_to_others};
+use crate::placeholders::{Filler, may_refer_to_others};
 use crate::{Scenario, dns, files};
 
 pub fn refers_to_others(scenario: &Scenario) -> bool {
@@ -63,6 +63,7 @@ impl Variant<'_> {
         if !self.has_lost_hosts() {
             return json!(section);
         }
+        let escape = self.scenario.hosts.syntax.escaper();
         let records = section.records.iter().flat_map(|record| {
             let all = dns::spelt_out(record, &self.scenario.hosts).unwrap_or_default().into_iter();
             all.filter_map(|(host, name, value)| {
@@ -106,6 +107,7 @@ fn escaped(variables: Environment, escape: impl Fn(&str) -> String) -> Value {
 fn spell_settings(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
     let Commands { scenario, host } = commands;
     let Scenario { document, hosts, .. } = scenario;
+    let escape = hosts.syntax.escaper();
     entry["environment"] = escaped(commands.shared_variables()?, escape);
     entry["hostname"] = json!(dns::hostname(document, hosts, host)?);
     // An alias would let pods find a name that is hidden from them.
@@ -129,6 +131,7 @@ fn spell_settings(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
 }
 
 fn spell_processes(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
+    let escape = commands.scenario.hosts.syntax.escaper();
     let is_read_again = commands.scenario.defaults == crate::document::Defaults::Tidelock;
     let protect = |text: &str| if is_read_again { escape(text) } else { text.to_owned() };
     let written = &commands.host.written(&commands.scenario.document).processes;

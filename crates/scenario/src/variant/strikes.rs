@@ -248,7 +248,7 @@ fn signed<T: Quantity>(number: i64) -> Option<Drawn<Signed<T>>> {
 }
 
 pub(super) fn words(words: impl IntoIterator<Item = String>) -> Option<Located<Words>> {
-    Some(unplaced(Words(words.into_iter().collect())))
+    Some(unplaced(Words::new(words.into_iter().collect())))
 }
 
 fn unplaced<T>(value: T) -> Located<T> {

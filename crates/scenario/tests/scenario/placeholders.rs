@@ -1,8 +1,11 @@
 //! Placeholders, and the mistakes that can be made in files and DNS records.
 
+use std::collections::BTreeMap;
+use std::path::Path;
+
 use serde_json::json;
 use tidelock_protocol::world::World;
-use tidelock_scenario::{Variant, escape_placeholders};
+use tidelock_scenario::{Edition, Scenario, Variant, escape_placeholders};
 
 use crate::{parse, plan, resolve, try_resolve};
 
@@ -158,5 +161,24 @@ proptest::proptest! {
     fn any_text_can_be_escaped(word in r"(\{|\}|\$|:|\.|a|name|db|each|\{each:db:|index|count|%|1|\(| |é|\n){0,14}") {
         assert_eq!(arguments(&with_argument(&escape_placeholders(&word)), "db0"), [word.as_str()]);
         let _may_be_refused = try_resolve(&with_argument(&word), 1);
+    }
+}
+
+#[test]
+fn a_stored_run_and_its_variants_keep_the_braces_of_their_time() {
+    let kept = "{index * 2} {count/1.5} {{index%2}} {count+1} {name+1} {index:03} {each:db:,";
+    let args = format!("'{kept}' {{index+7}} {{each:db:,:-p {{name}}}} {{names:db}}");
+    let process = json!({ "path": "a", "args": args.replace("db:,'", "db:,\n'") });
+    let text = format!(
+        "general: {{ stop_time: 1s }}\nhosts: {{ db: {{ count: 2, processes: [{process}] }} }}"
+    );
+    let path = Path::new("/real/folder/test.yaml");
+    let stored = Scenario::parse_as(Edition::UntilFormat9, &text, path, &BTreeMap::new()).unwrap();
+    let whole = Variant::whole(&stored, 1).unwrap();
+    let mut part = whole.clone();
+    part.hosts.remove(0);
+    for variant in [whole, part] {
+        let expected = [&format!("{kept}\n"), "8", "{each:db:,:-p", "db1}", "db0,db1"];
+        assert_eq!(arguments(&variant.text(), "db1"), expected);
     }
 }

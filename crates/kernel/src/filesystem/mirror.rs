@@ -33,6 +33,8 @@ pub fn repeat(
             && let Some(file) = disk::commit_apart(kernel, |kernel| {
                 apply(kernel, top.clone(), below, change, bytes)
             })
+            // A folder's time is all that has come, so the copy still misses the change itself.
+            && !below.ends_with(b"/")
         {
             let is_append = change == SharedChange::Appended;
             disk::commit_path(kernel, &top, &file, is_append);
@@ -67,6 +69,9 @@ fn apply(
             let file = found.filter(|file| file.kind() == mode & S_IFMT)?;
             file.change(kernel, |it| (it.mode, (it.uid, it.gid)) = (mode, owner));
             Some(file)
+        }
+        SharedChange::Appended if path.ends_with(b"/") => {
+            found.filter(|folder| folder.is_dir()).inspect(|folder| folder.touch(kernel))
         }
         SharedChange::Appended => found.filter(|file| append(kernel, file, bytes).is_ok()),
     }

@@ -17,6 +17,8 @@ pub struct Sharers {
     /// Each with the names of the volumes that it has.
     hosts: Vec<(HostId, BTreeSet<Vec<u8>>)>,
     told: u64,
+    /// Folders' times are counted apart, so that they take no other change's place.
+    told_times: u64,
 }
 
 fn volume_of(path: &[u8]) -> &[u8] {
@@ -49,7 +51,8 @@ pub fn tell_sharers(
     change: SharedChange,
     bytes: &[u8],
 ) -> Option<u64> {
-    let Sharers { hosts, told } = &mut kernel.supervisor.sharers;
+    let Sharers { hosts, told, told_times } = &mut kernel.supervisor.sharers;
+    let told = if path.ends_with(b"/") { told_times } else { told };
     let number = Some(*told).filter(|&told| told < MAX_TOLD)?;
     *told += 1;
     let having = hosts.iter().filter(|(_, volumes)| volumes.contains(volume_of(path)));

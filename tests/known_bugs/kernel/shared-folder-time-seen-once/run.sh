@@ -1,5 +1,5 @@
 #!/bin/bash
-# What goes wrong: a program compares a shared folder's time with a file's, and doesn't see that another host has removed a file in it.
+# What goes wrong: a program compares a shared folder's time with a file's, and doesn't see that another host has just removed a file in it.
 # Promise: compose.md (a run in which one copy misses a change is stopped with SharedVolume).
 . "$(dirname "$0")/../lib/common.sh"
 
@@ -7,6 +7,7 @@
 mkdir data && touch data/old
 simulate shared <<'G'
 general: { stop_time: 9s }
+host_option_defaults: { latency: 3s }
 hosts:
   a:
     files: { /v: { bind: data, shared: v } }

@@ -1,9 +1,10 @@
-//! A copy's folder doesn't get the time of another's rename or removal. One call tells a program both a folder's kind
-//! and its time, and nearly all ask for the kind. So only a time that the host has seen stand still counts as a look.
+//! Another's rename or removal moves the time of a copy's folder once the host has heard of it. One call tells a program
+//! both a folder's kind and its time, and nearly all ask for the kind. So until then, only a time that the host has
+//! seen stand still counts as a look.
 
-use tidelock_protocol::world::container::{Look, SharedUse};
+use tidelock_protocol::world::container::{Look, SharedChange, SharedUse};
 
-use super::{SharedPath, record, sharing};
+use super::{SharedPath, contents_of, record, send, sharing};
 use crate::filesystem::{Dentry, Timestamp};
 use crate::prelude::*;
 
@@ -19,6 +20,13 @@ pub struct FolderTimes {
 pub fn on_naming(kernel: &mut Kernel, dir: &Dentry, name: &[u8]) {
     if let Some(sharing) = &mut kernel.filesystem.mounts.sharing {
         sharing.folder_times.named = Some((dir.number, name.into()));
+    }
+}
+
+/// Has the other copies move the time of `folder`, whose list has changed.
+pub fn tell(kernel: &mut Kernel, folder: &Dentry) {
+    if let Some(list) = contents_of(kernel, folder) {
+        send(kernel, &list, SharedChange::Appended, b"");
     }
 }
 

@@ -114,17 +114,23 @@ fn change(kernel: &mut Kernel, path: Option<SharedPath>, usage: SharedUse) {
 /// Returns false if the others can't be told, so that they miss it for good.
 fn tell(kernel: &mut Kernel, path: Option<SharedPath>, what: SharedChange, bytes: &[u8]) -> bool {
     let Some(path) = path else { return false };
-    let volume = kernel.plan.files[path.0 as usize].shared.as_deref().unwrap_or_default();
-    let whole = [volume.as_bytes(), &path.1].concat();
-    let may_tell = uses(kernel, path.clone()).told < MAX_TOLD && whole.len() <= NOTICE_BYTES;
-    let Some(number) = may_tell.then(|| kernel.tell_sharers(&whole, what, bytes)).flatten() else {
+    let Some(number) = send(kernel, &path, what, bytes) else {
         change(kernel, Some(path), what.unheard());
         return false;
     };
     record(kernel, &path, SharedUse::Told { number, change: what });
     sharing(kernel).agreed.entry(path.clone()).or_default();
-    uses(kernel, path).told += 1;
     true
+}
+
+/// Returns the change's number, unless the host may tell no more of `path`.
+fn send(kernel: &mut Kernel, path: &SharedPath, what: SharedChange, bytes: &[u8]) -> Option<u64> {
+    let volume = kernel.plan.files[path.0 as usize].shared.as_deref().unwrap_or_default();
+    let whole = [volume.as_bytes(), &path.1].concat();
+    let may_tell = uses(kernel, path.clone()).told < MAX_TOLD && whole.len() <= NOTICE_BYTES;
+    let number = may_tell.then(|| kernel.tell_sharers(&whole, what, bytes))??;
+    uses(kernel, path.clone()).told += 1;
+    Some(number)
 }
 
 /// No power cut will undo in this copy the change of `file` that the others have just been told of. A regular file
@@ -343,6 +349,7 @@ pub(super) fn on_entry(
         }
     } else {
         change(kernel, path, SharedUse::Named);
+        folder_times::tell(kernel, dir);
     }
 }
 

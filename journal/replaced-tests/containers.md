@@ -16,3 +16,5 @@ That test's own [fix](../bugs/folder-kind-stops-a-run.md) changed two more. A fo
 |---|---|
 | `shared_volumes.rs`, `a_run_stops_if_a_folders_time_stands_still_through_anothers_change` | its two cases that must stop have a long latency, and a third uses up the folder's notices. With a short latency, a new test demands that the time moves |
 | the known bug `shared-folder-time-seen-once` | it has a latency of 3 s, and still fails |
+
+It also changed `broken_imports.rs`, `a_liveness_probe_rescues_a_server_that_hangs_once`. BusyBox's `timeout` ends that server from a process that is no ancestor, and the rule for ends now leaves that undecided. With the same workload, the test demands that question, and then a pass with the entry of `allow` that it prints.

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidelock_tests::images::{Layer, save};
-use tidelock_tests::imports::{passes, with_input};
+use tidelock_tests::imports::{ends_with, passes, with_input};
 
 const CHART: &str = include_str!("../imports/chart.yaml");
 const COMPOSE: &str = r#"
@@ -113,7 +113,10 @@ fn only_volumes_outlast_a_container() {
 #[test]
 fn a_liveness_probe_rescues_a_server_that_hangs_once() {
     let hangs = "[ -e /site/hung ] || { touch /site/hung; busybox timeout 60 busybox httpd -f -p 8080 -h /site || sleep 999; }; exec busybox httpd -f -p";
-    passes(&CHART.replacen("exec busybox httpd -f -p", hangs, 1), "");
+    let chart = CHART.replacen("exec busybox httpd -f -p", hangs, 1);
+    // BusyBox's `timeout` is no ancestor of the server that it ends.
+    ends_with(1, &chart, "").says("web/exe: killed by SIGTERM could not be decided");
+    passes(&chart, "host_option_defaults: { allow: [{ program: exe, signal: SIGTERM }] }");
 }
 
 #[test]

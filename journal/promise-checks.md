@@ -604,3 +604,31 @@ Each P43 was a `fetch` that called a run lost in the first minute, during `fleet
 A short check then ran to its end on the release build of `8394d7a7`: seed 9106, 30 s, five nodes, `--only fleet_rollback,content_beginning_lost`. With its 2,600 plain runs it showed no P43, and caught 42 of 42 planted answers.
 It exited with 1 for **P158**, in one of two episodes, by a race of its own. It takes 160 ms to delete a beginning from one shelf after another, and the ledger has three new copies of it half a second later, with no worker about.
 So the audit had copied the last one in time, nothing was lost, and `verify` was right to pass. `destroy_beginning` should pause the shelves while it deletes. The check was not changed, or run again.
+
+## After the audit's summaries and the sweeps' second runs
+
+An independent test of fleets and sweeps made these runs. The seeds were chosen beforehand, and each ran once, on three keepers and three shelves. The builds were quick ones, and the load was 70 to 200.
+
+| build | seed | faults | recorded | result |
+|---|---|---|---|---|
+| `b9c50a2a` | 7301 | `restart`, `stall` and `empty_disk` of keepers and shelves, `keeper_stall_at_gate`, `keeper_full_disk`, `shelf_lost`, `shelf_retired`, `content_beginning_lost` five times, 16 killed workers and 17 paused, in 366 s | 6,084 fetches, 815 listings, 134 statuses, 5,800 plain runs | all held; 42 of 42 planted answers caught |
+| `b9670d27` | 7302 | `worker_chase` and `worker_kill` with 131 kills, 9 killed submitters, `content_damaged`, `folder_power_cut`, `keeper_restart`, `shelf_empty_disk`, `shelf_stall`, in 77 s | 2,608 fetches, 422 listings, 118 statuses, 2,000 plain runs | all held; 40 of 40 |
+| with the two fixes below | 7305 | killed and paused workers, killed submitters, restarted keepers and shelves, in 33 s | 2,334 fetches, 315 listings, 71 statuses, 2,000 plain runs | all held; 36 of 36 |
+
+Scripts that aimed at the changes, and are not kept:
+
+| promises | what was done | result |
+|---|---|---|
+| P161 | `2d8b3755` planned a fleet of five shelves, and wrote 24 stores with 186 runs. The keepers were upgraded, and then the shelves | Whole after each step. Every field of every result was the same, and all 24 verified. So did a folder with 8 runs |
+| P47, P54 | With 68 stores, which is more than the audit keeps open: five times, 70% of one shelf's copies rotted before a `fleet audit`, four of them with an election or a shelf's restart in the middle. Six times a shelf was emptied or lost files. Two shelves were retired during such a fault | Whenever `audit`, `status` or `retire` exited with 0, each blob had two sound files on the disks: 13 of 13 |
+| P31, P135 | Three times, both copies of 8 blobs were deleted after an election, with no worker there | The runs were not shown as finished, and 252 others that were could be fetched. Workers made them again with no submitter, with the same digests |
+| P52 | 2, 3 and 4 of 6 shelves were paused during 300 seeds | 34, 34 and 38 s, and all verified. `2d8b3755` took 7, 34 and 36 s. Each is one run; in the first, the new build's submitter said that it was waiting for 2 runs on a paused shelf |
+| P29, P37, P40, P42 | Two sweeps of 400 seeds into one folder were killed 20 times, beside 191 `results` and 65 `collect` | No seed went back or was called lost. 60 of 60 equalled their plain runs |
+| P32 | A guest drew `state.XXXXXX` beside real files, links, a folder and a FIFO of that pattern, which some seeds used | 80 of 80 equalled their plain runs, half of them packed |
+
+The script with 68 stores ran twice. The first version took each file on a shelf for a trace, and so reported one or two blobs with too few copies, five times. The one that was still there was a mirror of the guest's program, which the ledger doesn't name.
+The second version leaves mirrors out, and gave the figures above, on `b9670d27`.
+
+It found three bugs: [a sweep that a namesake stopped](bugs/namesake-stops-sweep.md), which is fixed but for fleets; [a second run of the same seed](bugs/second-run-repeats-first-seed.md), which is fixed; and [an overruled failure that a repair revives](bugs/repair-revives-overruled-failure.md).
+
+**Not run:** a release build; the other kinds of fault, among them rollbacks and power cuts of servers; five keepers; a bucket.

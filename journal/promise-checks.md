@@ -631,4 +631,6 @@ The second version leaves mirrors out, and gave the figures above, on `b9670d27`
 
 It found three bugs: [a sweep that a namesake stopped](bugs/namesake-stops-sweep.md), which is fixed but for fleets; [a second run of the same seed](bugs/second-run-repeats-first-seed.md), which is fixed; and [an overruled failure that a repair revives](bugs/repair-revives-overruled-failure.md).
 
+A forged ledger of 2.5 million traces had no further election on `b9670d27`, and its elected keeper took 805 MiB.
+
 **Not run:** a release build; the other kinds of fault, among them rollbacks and power cuts of servers; five keepers; a bucket.

@@ -57,6 +57,32 @@ static void resident(int sharing) {
     SHOW(rounded(own("VmRSS:"))), SHOW(rounded(own("VmHWM:"))), SHOW(rounded(used(RUSAGE_SELF).ru_maxrss));
 }
 
+static int pages_in_core(char *pages) {
+    unsigned char answers[4];
+    MUST(mincore(pages, 4 * 4096, answers));
+    return answers[0] + answers[1] + answers[2] + answers[3];
+}
+
+// A call brings these pages in, and they hold only zeros.
+static void brought_in(int sharing) {
+    SHOW(pages_in_core(map(32 * MIB, sharing | MAP_POPULATE))), SHOW(rounded(own("VmRSS:")));
+    SHOW(pages_in_core(map(4 * 4096, sharing | MAP_LOCKED)));
+    char *pages = map(4 * 4096, sharing);
+    MUST(mlock2(pages, 4096, MLOCK_ONFAULT)), SHOW(pages_in_core(pages));
+    MUST(mlock(pages + 4096, 4096)), SHOW(pages_in_core(pages));
+    MUST(madvise(pages + 2 * 4096, 2 * 4096, MADV_POPULATE_WRITE)), SHOW(pages_in_core(pages));
+}
+
+// As `realloc` does. The pages are neither lost nor counted twice.
+static void moved(int asks_first) {
+    char *pages = map(32 * MIB, MAP_PRIVATE);
+    char *place = (char *)MUST(mmap(0, 128 * MIB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    touch(pages, 32 * MIB, 4096);
+    if (asks_first) own("VmRSS:"), memset(pages, 0, 32 * MIB);
+    MUST(mremap(pages, 32 * MIB, 128 * MIB, MREMAP_MAYMOVE | MREMAP_FIXED, place));
+    SHOW(rounded(own("VmRSS:"))), SHOW(rounded(own("VmHWM:"))), SHOW(rounded(used(RUSAGE_SELF).ru_minflt * 4));
+}
+
 // As a server does that sheds load.
 static void fills_until_it_is_large(void) {
     char *pages = map(512 * MIB, MAP_PRIVATE);
@@ -139,4 +165,8 @@ int main(void) {
     IN_CHILD(of_another());
     IN_CHILD(switches());
     IN_CHILD(transfers());
+    IN_CHILD(brought_in(MAP_PRIVATE));
+    IN_CHILD(brought_in(MAP_SHARED));
+    IN_CHILD(moved(0));
+    IN_CHILD(moved(1));
 }

@@ -34,12 +34,13 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             Advice::Hint => {}
             Advice::Populate(Protection::WRITE) => {
                 kernel.platform.note_stores(part.clone());
+                kernel.spaces.memory_here().make_resident(part.clone());
                 kernel.user.admit_store(part.clone());
                 if mapping.lacks_room(&Supply::now(kernel), &part, Protection::WRITE) {
                     return Err(Errno::EFAULT);
                 }
             }
-            Advice::Populate(_) => super::populate(kernel, part),
+            Advice::Populate(_) => super::watch::populate(kernel, part),
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
                     look_before_discard(kernel, &part);

@@ -42,11 +42,11 @@ pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap
 pub use mapping::{Mapping, VmFlags};
 pub use program::{Program, StringRoom, prepare};
 pub use remap::{Destination, remap};
-pub use residency::{HostResidency, count_resident_bytes, free_bytes, update_residency};
+pub use residency::{HostResidency, bring_in, count_resident_bytes, free_bytes, update_residency};
 pub use shared::{attach, attachments, detach, share_object, share_zeros};
 pub use space::AddressSpace;
 pub use traps::{Traps, is_trap};
-pub use watch::{admit_access, populate};
+pub use watch::admit_access;
 
 pub use crate::page::{page_down, page_up};
 use crate::prelude::*;

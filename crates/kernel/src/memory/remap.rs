@@ -63,8 +63,9 @@ pub fn remap(
     space.break_pins(&(address..added.end));
     let touched = space.watch.as_ref().map(|watch| watch.touched_within(&kept));
     let written = space.footprint().map(|own| own.moved(&kept, address));
+    let resident = space.residency.begin_move(&kept, address);
     space.break_pins(&old);
-    let moved = carry(kernel, kept, address, mapping.clone());
+    let moved = carry(kernel, kept.clone(), address, mapping.clone());
     if let Some((watch, runs)) = kernel.spaces.memory_here().watch.as_ref().zip(touched) {
         let moved = |at| at - old.start + address;
         runs.into_iter().for_each(|run| watch.touch(moved(run.start)..moved(run.end)));
@@ -78,6 +79,7 @@ pub fn remap(
     if !added.is_empty() {
         install(kernel, added, moved);
     }
+    kernel.spaces.memory_here().residency.end_move(kept, resident);
     if keeps_old {
         // The real pages have moved away, so `install` must not count on them.
         kernel.spaces.memory_here().clear(old.clone());

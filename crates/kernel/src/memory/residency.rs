@@ -1,8 +1,9 @@
 //! Which pages are resident, as far as every machine would agree.
 //!
 //! Only the real machine sees a page being touched. So when a guest asks, the kernel *looks* at the anonymous
-//! memory: a page is resident from the first look that finds a byte in it that isn't zero, until it is unmapped
-//! or discarded. Committed pages that go away unseen may have been touched, and count for peaks and faults.
+//! memory: a page is resident from the first look that finds a byte in it that isn't zero, or from a call that
+//! brings it in, until it is unmapped or discarded. Committed pages that go away unseen may have been touched, and
+//! count for peaks and faults.
 //!
 //! A server may ask ten times a second, so the zeros that looks read are rationed by virtual time. Past its
 //! ration a look reads only the ends of each stretch of zeros, which still follows a heap or a stack that grows.
@@ -36,7 +37,7 @@ pub struct Residency {
     /// The committed memory that has gone away unseen since the last look.
     unseen_bytes: u64,
     faults: u64,
-    /// Pages that have just been looked at, and are about to go.
+    /// Pages that have just been looked at or have moved, and are about to go.
     leaving: Range<u64>,
     /// For a fork: the first address space of its family, and what it has inherited.
     heritage: Option<(SpaceId, RangeSet<u64>)>,
@@ -82,9 +83,28 @@ impl Residency {
         self.faults
     }
 
-    fn add(&mut self, page: u64) {
-        self.touched.insert(page..page + PAGE_BYTES);
-        self.faults += 1;
+    /// `pages` are about to move `to` that address, so nothing of them goes away. Returns what will be resident there.
+    pub(super) fn begin_move(&mut self, pages: &Range<u64>, to: u64) -> Vec<Range<u64>> {
+        if pages.is_empty() {
+            return Vec::new();
+        }
+        let moved = |address: u64| address.clamp(pages.start, pages.end) - pages.start + to;
+        let runs = self.touched.overlapping(pages).map(|run| moved(run.start)..moved(run.end));
+        let runs = Vec::from_iter(runs);
+        self.touched.remove(pages.clone());
+        self.leaving = pages.clone();
+        runs
+    }
+
+    /// `pages` have moved, and their old place is about to be unmapped.
+    pub(super) fn end_move(&mut self, pages: Range<u64>, resident: Vec<Range<u64>>) {
+        self.touched.extend(resident);
+        self.leaving = pages;
+    }
+
+    fn add(&mut self, pages: Range<u64>) {
+        self.faults += bytes_of(self.touched.gaps(&pages)) / PAGE_BYTES;
+        self.touched.insert(pages);
     }
 }
 
@@ -114,6 +134,15 @@ impl AddressSpace {
             }));
         }
         answers
+    }
+
+    /// A call has brought in `pages`, as `mlock` does. So they are resident, whatever they hold.
+    pub(super) fn make_resident(&mut self, pages: Range<u64>) {
+        let parts = self.within(pages).filter(|(_, mapping)| mapping.is_writable_memory());
+        let backed = parts.map(|(part, mapping)| part.start..mapping.end_of_source(&part));
+        for part in Vec::from_iter(backed.filter(|part| !part.is_empty())) {
+            self.residency.add(part);
+        }
     }
 
     /// The contents of `pages`, which are still mapped, are about to go.
@@ -227,10 +256,17 @@ fn look(kernel: &mut Kernel) {
     (residency.peak_bytes, residency.unseen_bytes, residency.cpu_time) = (peak_bytes, 0, cpu_time);
 }
 
+/// Linux would now bring in `pages`, and store into those that are private and writable, as for `MAP_POPULATE` or `mlock`.
+pub fn bring_in(kernel: &mut Kernel, pages: Range<u64>) {
+    kernel.platform.note_stores(pages.clone());
+    kernel.spaces.memory_here().make_resident(pages.clone());
+    super::watch::populate(kernel, pages);
+}
+
 /// The caller is about to unmap or discard `pages`. If it has been asked about before, it may be asked for its peak.
 pub(super) fn look_before_discard(kernel: &mut Kernel, pages: &Range<u64>) {
-    let ration = kernel.spaces.memory_here().residency.whole_looks;
-    if ration.paid_until > Instant::ZERO && ration.is_left(kernel.now) {
+    let Residency { whole_looks: ration, leaving, .. } = &kernel.spaces.memory_here().residency;
+    if leaving != pages && ration.paid_until > Instant::ZERO && ration.is_left(kernel.now) {
         find_touched(kernel, pages.clone(), true);
         kernel.spaces.memory_here().residency.leaving = pages.clone();
     }
@@ -246,7 +282,7 @@ fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
             let mut take = |number: u64| {
                 let is_touched = has_data(platform, mapping, number * PAGE_BYTES);
                 if is_touched {
-                    residency.add(number * PAGE_BYTES);
+                    residency.add(number * PAGE_BYTES..(number + 1) * PAGE_BYTES);
                 }
                 zero_pages += u64::from(!is_touched);
                 is_touched

@@ -154,7 +154,7 @@ pub fn admit_access(kernel: &mut Kernel, exception: &Exception) -> bool {
 }
 
 /// Linux would now bring in those of `pages` that can be read, as for `MAP_POPULATE` or `mlock`.
-pub fn populate(kernel: &mut Kernel, pages: Range<u64>) {
+pub(super) fn populate(kernel: &mut Kernel, pages: Range<u64>) {
     let Some(watch) = &kernel.spaces.memory_here().watch else { return };
     watch.footprint.get().inspect(|own| _ = own.open(kernel.platform, &pages));
     for (whole, view) in watch.views.borrow().overlapping(&pages) {

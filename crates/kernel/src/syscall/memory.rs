@@ -92,8 +92,7 @@ fn mmap(
     if let Ok(start) = address
         && (is_locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE)
     {
-        kernel.platform.note_stores(start..start + bytes);
-        memory::populate(kernel, start..start + bytes);
+        memory::bring_in(kernel, start..start + bytes);
     }
     address
 }
@@ -353,8 +352,7 @@ fn mlock(kernel: &mut Kernel, address: u64, length: usize) -> SyscallResult {
     set_locked(kernel, address, length, true)?;
     // It then brings the pages in, which fails for those that can't be touched.
     let pages = pages_to_lock(address, length);
-    kernel.platform.note_stores(pages.clone());
-    memory::populate(kernel, pages.clone());
+    memory::bring_in(kernel, pages.clone());
     let can_be_touched = kernel.spaces.memory_here().within(pages).all(|(part, mapping)| {
         !mapping.protection.is_empty() && mapping.end_of_source(&part) == part.end
     });
@@ -384,8 +382,7 @@ fn mlockall(kernel: &mut Kernel, flags: u32) -> SyscallResult {
         memory::set_traits(kernel, 0..USER_END, VmFlags::LOCKED, true);
     }
     if flags & (MCL_CURRENT | MCL_ONFAULT) == MCL_CURRENT {
-        kernel.platform.note_stores(0..USER_END);
-        memory::populate(kernel, 0..USER_END);
+        memory::bring_in(kernel, 0..USER_END);
     }
     kernel.spaces.memory_here().future_vm_flags.set(VmFlags::LOCKED, flags & MCL_FUTURE != 0);
     Ok(0)

@@ -71,3 +71,28 @@ fn only_a_run_that_changes_a_file_depends_on_its_links() {
     bench.tidelock("replay writer").expect(2).says("/scenario/data/one was a hard link to");
     bench.tidelock("replay writer.bundle").expect(0);
 }
+
+#[test]
+fn another_name_hides_no_change_to_a_shared_volume() {
+    let bench = Bench::default();
+    install(&bench, "data");
+    let cases = [
+        ("echo new >one", "cat two", 3),
+        ("echo new >>one", "cat deep/three", 3),
+        ("chmod 600 one", "stat two", 3),
+        ("flock one sleep 5", "flock -n two true", 3),
+        ("echo new >one", "cat twin; ls", 0),
+        ("cat one", "cat two", 0),
+    ];
+    for (index, (first, second, status)) in cases.into_iter().enumerate() {
+        let scenario = format!(
+            "general: {{ stop_time: 20s }}
+x-files: &files {{ /data: {{ bind: data, shared: volume }} }}
+hosts:
+  a: {{ files: *files, processes: [{{ path: sh, args: [-c, 'cd /data; {first}'] }}] }}
+  b: {{ files: *files, processes: [{{ path: sh, args: [-c, 'cd /data; sleep 2; {second}'] }}] }}"
+        );
+        let ended = bench.run(&scenario, &format!("run{index}"), "").expect(status);
+        ended.says(if status == 0 { "passed" } else { "SharedVolume" });
+    }
+}

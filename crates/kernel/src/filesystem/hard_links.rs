@@ -47,6 +47,8 @@ fn join_names(kernel: &mut Kernel, file: &Dentry, path: &[u8], others: &[u8]) {
         if let Some(name) = found.filter(|it| it.input().as_deref() == Some(other))
             && !name.are_links_joined.get()
         {
+            // In a shared volume, the other copies learn of changes only by the name that was used.
+            super::sharing::on_change(kernel, &name);
             name.join(file);
         }
     }

@@ -20,6 +20,7 @@
 
 #include "guest.h"
 #include "random.h"
+#include "supervisor.h"
 
 enum { PAGE = 4096, WORDS = 40, ROUND_CALLS = 5000, PATIENCE_US = 100000 };
 // The filter lets through the calls that are made from here. The page after it is missing.
@@ -147,8 +148,7 @@ __attribute__((constructor)) static void supervise(void) {
     uint64_t calls, length = 0;
     sscanf(getenv("MUTATE_CALLS"), "%lu %lu", &state, &calls), unsetenv("MUTATE_CALLS");
     supervisor = MUST(setsid());
-    // A round sends signals at random, also to the processes that it leaves behind. Their ends are ours to collect.
-    MUST(prctl(PR_SET_CHILD_SUBREAPER, 1));
+    become_supervisor();
     dl_iterate_phdr(hide_library, 0);
     shared = (void *)MUST(mmap(GATE + (1ul << 31), PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     MUST(mmap(GATE, EDGE - GATE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));

@@ -10,7 +10,6 @@
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
@@ -20,6 +19,7 @@
 
 #include "io_uring.h"
 #include "random.h"
+#include "supervisor.h"
 
 enum { NUMBERS = 470, KEPT = 64, BATCH = 600, OBJECTS = 256, OBJECT_BYTES = 256, PAGE = 4096 };
 // Objects to point at, and then pages to map, unmap and protect.
@@ -202,8 +202,7 @@ static void make_a_batch(void) {
 
 int main(int argc, char **argv) {
     state = strtoull(argv[1], 0, 10), supervisor = MUST(setsid());
-    // A batch sends signals at random, also to the processes that it leaves behind. Their ends are ours to collect.
-    MUST(prctl(PR_SET_CHILD_SUBREAPER, 1));
+    become_supervisor();
     shared = (void *)MUST(mmap((void *)0x123456789000, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     MUST(mmap(ARENA, PAGES + 8 * PAGE - ARENA, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
     MUST(munmap(PAGES, PAGE));

@@ -19,6 +19,9 @@ pub fn conformance_guests() -> Vec<String> {
 /// end, by the counts that it prints as it exits.
 const SURVIVES: &str = r"checks: [{ must_print: '^\d+ [a-z ]+(, \d+ [a-z ]+)+$' }]";
 
+/// For the process of a fuzzer that has `programs/supervisor.h`. Without a port, any round that has listened might be the server.
+pub const READY: &str = "ready: { port: 23456 }";
+
 /// Gives the entry `host` of `scenario` orphans that may crash, or exit with whatever status they have drawn.
 pub fn with_wild_orphans(scenario: &str) -> String {
     let exits = (1..=255).map(|status| format!("{{ exit: {status} }}"));
@@ -31,7 +34,9 @@ pub fn with_wild_orphans(scenario: &str) -> String {
 
 /// `programs/random_calls.c` or `programs/random_programs.c`.
 pub fn random(program: &str, seed: u32, cases: u64) -> Bench {
-    with_scenario(Bench::with_program(program), &format!("path: ./{program}, args: {seed} {cases}"))
+    let ready = if program == "random_calls" { READY } else { "" };
+    let process = format!("path: ./{program}, args: {seed} {cases}, {ready}");
+    with_scenario(Bench::with_program(program), &process)
 }
 
 /// A conformance guest whose calls `programs/call_mutator.c` spoils.
@@ -40,7 +45,7 @@ pub fn with_mutated_calls(guest: &str, seed: u32, cases: u64) -> Bench {
     bench.compile(&format!("guests/{guest}.c"), &[&call_mutator.to_string_lossy()]);
     with_scenario(
         bench,
-        &format!("path: ./{guest}, environment: {{ MUTATE_CALLS: {seed} {cases} }}"),
+        &format!("path: ./{guest}, environment: {{ MUTATE_CALLS: {seed} {cases} }}, {READY}"),
     )
 }
 

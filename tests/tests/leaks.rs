@@ -109,9 +109,9 @@ fn random_calls_break_nothing_and_come_out_the_same() {
     let scenario = "
 general: { stop_time: 100h }
 hosts:
-  host: { count: 2, latency: 20us, processes: [{ path: ./random_calls, args: '{index} 50000' }] }
+  host: { count: 2, latency: 20us, processes: [{ path: ./random_calls, args: '{index} 50000', READY }] }
 ";
-    let scenario = fuzzers::with_wild_orphans(scenario);
+    let scenario = fuzzers::with_wild_orphans(&scenario.replace("READY", fuzzers::READY));
     let bench = bench_for("random_calls", &[], &(scenario + LENIENT));
     bench.tidelock("run scenario.yaml --workers 1 --out run").expect(0);
     bench.tidelock("verify run").expect(0);

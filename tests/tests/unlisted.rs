@@ -69,7 +69,12 @@ fn rows_of_a_data_file_push_out_no_message() {
         FULL_DISK,
         [
             ("printf 'member %s alive\\n' {a..z} > /dev/shm/members; exit 1", ""),
-            ("say job 7: fatal error > /dev/shm/jobs; exit 1", ""),
+            (
+                "say job 7: fatal error > /dev/shm/jobs; exit 1",
+                &format!(
+                    "db: exited with 1: ERROR cannot append: No space left on device{UNDECIDED}"
+                ),
+            ),
         ],
     );
     let crowd = "say fatal: ENOSPC > /dev/shm/log; for n in {1..300}; do say row > /dev/shm/$n; done; exit 1";

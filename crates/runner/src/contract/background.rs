@@ -19,7 +19,8 @@ pub fn is_launch(start: &Process, planned: &ProcessPlan, summary: &HostSummary) 
     }
     // A fault or the end of the run may have come before the server's time.
     let service = Service::of(summary, start.planned);
-    let is_known = planned.lifecycle.ready.is_shown()
+    let is_untried = service.starts.iter().all(|other| other.ready_at.is_none());
+    let is_known = planned.lifecycle.ready.is_shown() && is_untried
         || service.starts.iter().any(|other| has_left_server(other, planned, summary));
     let is_waiting = start.ready_at.is_none();
     let outcome = service.state_that_ended(start);
@@ -38,7 +39,13 @@ fn has_left_server(start: &Process, planned: &ProcessPlan, summary: &HostSummary
     let ended = main.descendant.map(|index| summary.descendants[index].end.at);
     // Unless `ready` names it, a listener that has long run beside the process may be a mere helper.
     let is_named = matches!(planned.lifecycle.ready, Readiness::Port(_) | Readiness::Line);
-    let is_prompt = end.at.min(end.last_second + LAST_WORDS_SPAN)
-        <= start.ready_at.map_or(main.since, |ready| ready.max(main.since)) + LAST_WORDS_SPAN;
-    start.may_be_launcher && ended.is_none_or(|at| end.at <= at) && (is_named || is_prompt)
+    let is_soon_after =
+        |time| end.at.min(end.last_second + LAST_WORDS_SPAN) <= time + LAST_WORDS_SPAN;
+    let is_in_time = if main.since == end.at {
+        // The fork that inherits its socket may be a mere worker, if the process has served by itself.
+        start.ready_at.is_none_or(is_soon_after)
+    } else {
+        is_named || is_soon_after(start.ready_at.map_or(main.since, |ready| ready.max(main.since)))
+    };
+    start.may_be_launcher && ended.is_none_or(|at| end.at <= at) && is_in_time
 }

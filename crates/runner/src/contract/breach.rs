@@ -33,6 +33,8 @@ pub enum Objection<'a> {
     NotAllowed,
     /// It followed an error of the disk, which its fatal message doesn't name.
     ErrorUnnamed,
+    /// It has named an error of the disk, and then written another to a file that may be a log.
+    ErrorOverruled,
     /// It followed an error of the disk, but is the same in the control, where this is its fatal line.
     Unprovoked(Option<&'a str>),
 }
@@ -198,6 +200,9 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         _ if end.breaks_budget => "; it has broken its `memory_limit`",
         Objection::NotAllowed => "",
         Objection::ErrorUnnamed => "; it had met an error of the disk, but didn't name that",
+        Objection::ErrorOverruled => {
+            "; it had named an error of the disk, but then wrote of another"
+        }
         Objection::Unprovoked(_) => {
             "; it had met an error of the disk, but ends alike without that"
         }

@@ -23,6 +23,7 @@ use self::breach::{BadEnd, BadReport, Objection};
 use self::ends::{Ending, Ends, Owners, Role};
 pub use self::jobs::Jobs;
 use self::judgement::Judgement;
+use self::unlisted::Unlisted;
 use crate::controls::SoundDisk;
 use crate::findings::Finding;
 use crate::transcript::Transcript;
@@ -84,19 +85,23 @@ impl Contract<'_> {
         for ending in open {
             let facts = conduct.facts(&ending, gives_up(&ending));
             let last_words = conduct.transcript.last_words(ending.id, ending.end);
+            let is_named = gives_up(&ending) && conduct.names_its_error(&ending);
+            let overruling = is_named.then(|| conduct.overruling_file(&ending)).flatten();
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
                 (true, false) => Objection::Unprovoked(
                     unprovoked.as_ref().and_then(|it| it.fatal_line.as_deref()),
                 ),
-                _ if ending.end.is_bus_error || conduct.names_its_error(&ending) => continue,
+                _ if ending.end.is_bus_error || is_named && overruling.is_none() => continue,
                 _ if is_permitted(&|entry| conduct.is_permitted_by(entry, &ending, true)) => {
                     continue;
                 }
                 _ if ending.sees_no_room() || ending.refuses_to_start() => continue,
+                _ if is_named => Objection::ErrorOverruled,
                 _ => Objection::ErrorUnnamed,
             };
             let unlisted = conduct.unlisted_files(&ending, gives_up(&ending), self.allowances);
+            let unlisted = Unlisted { overruling, ..unlisted };
             bad_ends.push(BadEnd { ending, facts, last_words, objection, unlisted });
         }
 

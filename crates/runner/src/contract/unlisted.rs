@@ -16,10 +16,12 @@ pub struct Unlisted<'a> {
     pub files: Vec<&'a str>,
     /// If `logs` listed this one, the end would pass.
     pub excusing: Option<&'a str>,
+    /// If `logs` listed this one, the end would have another reason than the one that excuses it.
+    pub overruling: Option<&'a str>,
 }
 
 /// Names the `unlisted` files of an end's `failure`, and the reports that were `filed` in them. The failure
-/// becomes undecided if a file would excuse it, unless it `has_sure_report`.
+/// becomes undecided if a file would excuse it or overrule its excuse, unless it `has_sure_report`.
 pub fn add_to_end(
     mut failure: Failure,
     unlisted: &Unlisted<'_>,
@@ -32,6 +34,9 @@ pub fn add_to_end(
         failure.allow.push(entry.to_string());
     }
     failure.allow.dedup();
+    if let Some(file) = unlisted.overruling.filter(|_| !has_sure_report) {
+        return ask(failure, "that text may be data", file);
+    }
     if let Some(file) = unlisted.excusing.filter(|_| !has_sure_report) {
         return ask(failure, EXCUSE, file);
     }

@@ -2,7 +2,7 @@
 //! entry of `allow`.
 //!
 //! Text in a file that `logs` doesn't list excuses nothing. Each question is asked again as if one such file were
-//! listed, and if that would excuse a failure, the failure is undecided and names the file.
+//! listed, and if that would change the answer, the failure is undecided and names the file.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -42,7 +42,19 @@ impl<'a> Conduct<'a> {
         self.names_its_error_with(ending, None)
     }
 
-    /// The same, if `logs` listed this `file` too.
+    /// The unlisted file with an alarm that would leave the error of the disk unnamed, if `logs` listed it.
+    pub(super) fn overruling_file(&self, ending: &Ending<'_>) -> Option<&str> {
+        let count_alarms = |file| {
+            let words = self.transcript.last_words_with(ending.id, ending.end, file);
+            words.iter().filter(|said| cause::is_alarm(said, &DISK_ERROR)).count()
+        };
+        self.transcript.unlisted_files(ending.id, ending.end).find(|&file| {
+            count_alarms(Some(file)) > count_alarms(None)
+                && !self.names_its_error_with(ending, Some(file))
+        })
+    }
+
+    /// Whether they would name the error if `logs` listed this `file` too.
     fn names_its_error_with(&self, ending: &Ending<'_>, file: Option<&str>) -> bool {
         let words_of =
             |ending: &Ending<'_>| self.transcript.last_words_with(ending.id, ending.end, file);
@@ -117,7 +129,7 @@ impl<'a> Conduct<'a> {
             .descendants_that_gave_up(ending)
             .flat_map(|child| self.transcript.unlisted_files(child.id, child.end));
         let candidates = BTreeSet::from_iter(files.iter().copied().chain(of_descendants));
-        Unlisted { excusing: candidates.into_iter().find(would_excuse), files }
+        Unlisted { excusing: candidates.into_iter().find(would_excuse), overruling: None, files }
     }
 
     /// Calls `ask` with each report that neither an expected failure nor a process that `gives_up` accounts for,

@@ -4,7 +4,7 @@
 //! that had ended. One that is no server also passes if its parent collected its status or was cut off within a
 //! second, or if it exited inside the handler of an ancestor's signal. If the holder of the `ready` port fails
 //! unsignalled, the run fails, and every other failure is undecided. A status that is passed on counts as its
-//! first owner's.
+//! first owner's, unless the process that passes it on may have brought it about.
 //!
 //! Programs that differ only in intent leave the same facts, so a needless question earns no further rule.
 
@@ -67,7 +67,9 @@ pub fn judge<'a>(facts: Facts<'a>, terms: Terms<'_>) -> Vec<Judgement<'a>> {
         let mut children = circumstances(process).collected.into_iter();
         let source = children.find(|child| {
             let latest = statuses.get(child).and_then(|owners| owners.last());
-            latest.is_some_and(|child| passes_on(process.id, &process.end, child))
+            latest.is_some_and(|child| {
+                passes_on(process.id, &process.end, child) && !may_have_stopped(process, child)
+            })
         });
         let mut owners = source.and_then(|child| statuses.remove(&child)).unwrap_or_default();
         owners.push(process);
@@ -140,6 +142,14 @@ fn passes_on(id: u32, end: &End, child: &Descendant) -> bool {
     is_same
         && end.circumstances.is_some_and(|own| own.collected.contains(&child.id))
         && child.collection.is_some_and(|(parent, at)| parent == id && end.last_second <= at)
+}
+
+/// Whether the `child` obeys an ancestor's signal while nobody has told its `parent` anything. A master that fails
+/// stops its workers like that, so its status is its own.
+fn may_have_stopped(parent: &Descendant, child: &Descendant) -> bool {
+    let (own, childs) = (circumstances(parent), circumstances(child));
+    (own.stage, own.senders.all()) == (Stage::Up, 0)
+        && (childs.dies_as_told(child.end.status) || childs.exits_in_handler_for_ancestor())
 }
 
 /// Whether a listed process passes the status on as its own, and so is judged for it.

@@ -1,0 +1,92 @@
+//! A process that fails can't borrow the excuse of a child, of a helper that runs on, or of an earlier line.
+
+use tidelock_tests::contract::Ruling::{self, Asks, Fails, Passes};
+use tidelock_tests::contract::{RUNS_ON, check};
+use tidelock_tests::services::Script;
+
+const PORT: &str = "ready: { port: 7000 }, expected_final_state: running";
+
+/// A command that listens, and then does `work`.
+fn server(work: &str) -> String {
+    let listen = "$s = IO::Socket::INET->new(LocalPort => 7000, Listen => 1, ReuseAddr => 1)";
+    format!("perl -MIO::Socket -e '{listen}; {work}'")
+}
+
+/// Each case has a script of Bash, and the keys of its process. `rest` has further keys of the scenario.
+#[track_caller]
+fn check_scripts(rest: &str, cases: &[(&str, &str, Ruling)]) {
+    check(cases.iter().map(|&(text, process, expected)| {
+        let found = Script { process, rest, ..Script::of(text) }.ruling();
+        (format!("{text} ({process})"), found, expected)
+    }));
+}
+
+#[test]
+fn a_process_answers_for_the_status_of_a_child_that_it_has_stopped() {
+    let master = "perl -MPOSIX -e 'sigaction SIGTERM, POSIX::SigAction->new(sub { _exit 1 });
+         $worker = fork or sleep 99; sleep 3; kill TERM, $worker; wait; exit 1'";
+    let job = "(sleep 99 & sleep 2; kill $!; wait $!)";
+    let holder = server("$worker = fork or sleep 99; sleep 3; kill KILL, $worker; wait; exit 137");
+    check_scripts(
+        "",
+        &[
+            (&format!("{master} & exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("setsid -f {master}; exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("{master}; exec sleep 1d"), RUNS_ON, Passes),
+            (&format!("({job} &); exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("{job}; exec sleep 1d"), RUNS_ON, Passes),
+            (&format!("{holder}; exec sleep 1d"), PORT, Fails),
+            (
+                "(sleep 99 & trap 'kill $!' USR1; wait; wait $!) & sleep 2; kill -USR1 $!; exec sleep 1d",
+                RUNS_ON,
+                Passes,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_server_that_has_long_been_ready_leaves_its_place_to_no_worker() {
+    let (late, prompt) =
+        (server("fork or sleep 99; sleep 5"), server("fork or sleep 99; select $_, $_, $_, 0.5"));
+    check_scripts(
+        "",
+        &[
+            (&format!("exec {late}"), PORT, Fails),
+            (&format!("sleep 5; exec {prompt}"), PORT, Passes),
+            (&format!("sleep 5; exec {prompt}"), RUNS_ON, Passes),
+            (&format!("{} & sleep 5", server("sleep 99")), PORT, Passes),
+        ],
+    );
+}
+
+#[test]
+fn a_server_that_has_run_in_the_foreground_is_no_launcher_at_its_next_start() {
+    let serves = server("sleep 99");
+    check_scripts(
+        "faults: [{ do: restart, at: 50s }]",
+        &[
+            (&format!("sleep 1d & [ -f old ] && exit 0; touch old; exec {serves}"), PORT, Fails),
+            (&format!("(sleep 20; exec {serves}) &"), PORT, Passes),
+        ],
+    );
+}
+
+#[test]
+fn an_error_that_a_later_one_in_an_unlisted_file_would_overrule_is_asked_about() {
+    let ends = |last_line: &str| {
+        format!(
+            "[ $(date +%S) = 00 ] || exec sleep 1d; sleep 2; echo row > data && exec sleep 1d; sleep 0.5
+             echo {last_line} > /dev/shm/log; exit 1"
+        )
+    };
+    let rest = "faults: [{ do: disk_full, at: 1s, for: 20s }]";
+    let (wrong, right) = (ends("fatal: a record is missing"), ends("fatal: ENOSPC"));
+    check_scripts(
+        rest,
+        &[(&wrong, RUNS_ON, Asks), (&right, RUNS_ON, Passes), (&ends("7,done"), RUNS_ON, Passes)],
+    );
+    let unlisted = Script { process: RUNS_ON, rest, ..Script::of(&wrong) };
+    unlisted.run().expect(1).says("logs: [\"/dev/shm/log\"]");
+    assert_eq!(Script { host: "logs: [/dev/shm/log]", ..unlisted }.ruling(), Fails);
+}

@@ -4,7 +4,7 @@
 use std::process::Command;
 
 use rayon::prelude::*;
-use tidelock_tests::{Bench, alone, execute};
+use tidelock_tests::{Bench, alone, edited, execute};
 
 /// `BLOCKED_CALLS=full` tries every pair of disturbances.
 #[test]
@@ -31,7 +31,11 @@ fn compare(bench: &Bench, object: &str, round: &str) -> Option<String> {
         "{linux}"
     );
 
-    bench.write(&format!("{object}.yaml"), alone("./blocked_calls", &format!("{object} {round}")));
+    // A case may have listened, and tells its parent with 7 that one disturbance was enough. Some kill a
+    // child that they never collect. The program itself fails for any other end of a case.
+    let allow = [("processes:", "allow: [{ exit: 7 }, { signal: SIGKILL }], processes:")];
+    let scenario = edited(&alone("./blocked_calls", &format!("{object} {round}")), &allow);
+    bench.write(&format!("{object}.yaml"), scenario);
     let ended = bench.tidelock(&format!("run {object}.yaml --workers 1 --out {object}"));
     let ours = bench.output(object, "host", "stdout");
     if ours != linux || ended.code != Some(0) {

@@ -13,33 +13,42 @@ chaos: {{ may_fail: h, longest_delay: 10ms, longest_outage: 1s, {settings} }}"
     )
 }
 
-#[test]
-fn every_kind_is_written_out_as_faults_that_give_the_run_again() {
-    let bench = Bench::default();
-    for (name, settings, kinds) in [
-        ("net", "failures: [network], may_stay: true", "firewall link reset dns_failure"),
-        (
-            "disk",
-            "failures: [disks], without: [disk_full, io_error, failed_sync]",
-            "slow_disk hung_disk",
-        ),
-        ("stop", "failures: [restarts, memory]", "restart oom_kill"),
-        ("loss", "failures: [damage, wipes], files: log", "corrupt truncate lose_file wipe"),
-    ] {
-        let mut seen = String::new();
-        for seed in 1..=8 {
-            let (chaotic, listed) = (format!("{name}{seed}"), format!("{name}{seed}-listed"));
-            bench
-                .run(&writers(settings), &chaotic, &format!("--seed {seed} --workers 2"))
-                .expect(0);
-            let written = bench.tidelock(&format!("trace scenario {chaotic}")).expect(0).stdout;
-            assert!(!written.contains("chaos:"), "{written}");
-            bench.run(&written, &listed, "--workers 1 --disturb").expect(0);
-            assert_eq!(bench.digest(&chaotic), bench.digest(&listed), "{chaotic}");
-            seen += &written;
-        }
-        kinds.split(' ').for_each(|kind| assert!(seen.contains(&format!("do: {kind},")), "{kind}"));
+/// Eight seeds must draw all `kinds`, and the faults that each is written out as must give its run again.
+fn assert_written_out(settings: &str, kinds: &str) {
+    let (bench, mut seen) = (Bench::default(), String::new());
+    for seed in 1..=8 {
+        let (chaotic, listed) = (format!("chaotic{seed}"), format!("listed{seed}"));
+        bench.run(&writers(settings), &chaotic, &format!("--seed {seed} --workers 2")).expect(0);
+        let written = bench.tidelock(&format!("trace scenario {chaotic}")).expect(0).stdout;
+        assert!(!written.contains("chaos:"), "{written}");
+        bench.run(&written, &listed, "--workers 1 --disturb").expect(0);
+        assert_eq!(bench.digest(&chaotic), bench.digest(&listed), "{chaotic}");
+        seen += &written;
     }
+    for kind in kinds.split(' ') {
+        assert!(seen.contains(&format!("do: {kind},")), "{kind}");
+    }
+}
+
+#[test]
+fn failures_of_the_network_are_written_out() {
+    assert_written_out("failures: [network], may_stay: true", "firewall link reset dns_failure");
+}
+
+#[test]
+fn failures_of_disks_are_written_out() {
+    let settings = "failures: [disks], without: [disk_full, io_error, failed_sync]";
+    assert_written_out(settings, "slow_disk hung_disk");
+}
+
+#[test]
+fn restarts_and_kills_for_memory_are_written_out() {
+    assert_written_out("failures: [restarts, memory]", "restart oom_kill");
+}
+
+#[test]
+fn damage_and_wipes_are_written_out() {
+    assert_written_out("failures: [damage, wipes], files: log", "corrupt truncate lose_file wipe");
 }
 
 #[test]

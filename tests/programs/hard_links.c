@@ -20,11 +20,20 @@ static void watch(void) {
     SHOW(read(watcher, events, sizeof events) > 0);
 }
 
+// A careful copy opens both files, and compares them before it empties the target.
+static void compare(void) {
+    struct stat source = status_of(MUST(open("one", O_RDONLY)));
+    SHOW(status_of(MUST(open("two", O_WRONLY))).st_ino == source.st_ino);
+    SHOW(status("one").st_ino == source.st_ino);
+}
+
 int main(int count, char **arguments) {
 #define IF(name, ...) if (!strcmp(arguments[1], name)) __VA_ARGS__
     IF("write", put("one", "new"));
     IF("truncate", MUST(truncate("deep/three", 1)));
     IF("readers", write_beside_readers());
+    IF("compare", compare());
+    IF("reread", show("one"), show("two"), put("one", "new"));
     IF("watch", watch());
     IF("chmod", MUST(chmod("one", 0700)), SHOW(status("two").st_mode & 0777));
     IF("unlink", MUST(unlink("one")), put("two", "new"));

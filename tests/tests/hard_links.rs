@@ -30,15 +30,46 @@ hosts:
 fn whatever_first_changes_a_linked_file_does_as_on_linux() {
     let bench = Bench::with_program("hard_links");
     install(&bench, "data");
-    for case in
-        "write truncate readers watch chmod unlink replace rename move move_own lock".split(' ')
-    {
+    let cases = "write truncate readers compare reread watch chmod unlink replace rename move move_own lock";
+    for case in cases.split(' ') {
         let real = Bench::default();
         install(&real, "data");
         let mut on_linux = Command::new(bench.path("hard_links"));
         let expected = execute(on_linux.arg(case).current_dir(real.path("data"))).expect(0).stdout;
         bench.run(&scenario(&format!("/scenario/hard_links {case}")), case, "").expect(0);
         assert_eq!(bench.output(case, "host", "stdout"), expected, "{case}");
+    }
+}
+
+#[test]
+fn a_change_to_links_that_were_shown_as_different_files_stops_the_run() {
+    let bench = Bench::default();
+    install(&bench, "data");
+    let scripts = [
+        "cp one two",
+        "cp deep/three one",
+        "mv one two",
+        "test one -ef two || cat one >two",
+        "test $(stat -c %i one) = $(stat -c %i two) || cat one >two",
+        "stat one two; chmod 600 one; cp one two",
+    ];
+    for (index, script) in scripts.into_iter().enumerate() {
+        bench.run(&scenario(script), &format!("run{index}"), "").expect(3).says("SplitHardLink");
+    }
+}
+
+#[test]
+fn links_keep_the_numbers_that_were_shown_and_ordinary_work_goes_on() {
+    let bench = Bench::default();
+    install(&bench, "data");
+    let scripts = [
+        "cat one two; echo new >one; grep new two && ! cp one two && grep new one",
+        "old=$(stat -c %i two); echo new >one; test $old = $(stat -c %i one)",
+        "old=$(stat -c %i one two); chmod 600 one; test \"$old\" = \"$(stat -c %i one two)\"",
+        "ls -lR; cp one twin && cp two new && rm -r one deep && echo new >two",
+    ];
+    for (index, script) in scripts.into_iter().enumerate() {
+        bench.run(&scenario(script), &format!("run{index}"), "").expect(0);
     }
 }
 

@@ -433,6 +433,7 @@ impl Regular<'_> {
         }
         if self.content.borrow().image.is_installed() {
             super::hard_links::join(kernel, self.dentry);
+            super::hard_links::require_one_identity(kernel, self.dentry)?;
             kernel.file_will_change(self.dentry);
         }
         let extent = self.content.borrow().image.mapped_extent();

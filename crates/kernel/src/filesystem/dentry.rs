@@ -91,6 +91,16 @@ impl Dentry {
         self.0.joined_inode.get_or_init(|| file.inode());
     }
 
+    /// The inode number that guests are told. It differs from the real one only for [hard links](hard_links).
+    pub fn shown_number(&self) -> u64 {
+        let (first, identity) = (&self.0.first_inode, self.identity.get());
+        let own = first.identity.get();
+        if identity.is_split && own.seen != hard_links::Seen::Never {
+            return own.number.unwrap_or(first.number);
+        }
+        identity.number.unwrap_or(self.number)
+    }
+
     pub fn is_same_file(&self, other: &Dentry) -> bool {
         (self.number, self.volume) == (other.number, other.volume)
     }

@@ -169,7 +169,7 @@ impl Dentry {
         let own = dir.entries.iter().filter_map(|(name, entry)| {
             entry.dentry.as_ref().map(|dentry| Listed {
                 name: name.clone(),
-                number: dentry.number,
+                number: dentry.shown_number(),
                 kind: dentry.kind(),
             })
         });

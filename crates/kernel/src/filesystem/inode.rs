@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::content::Content;
 use super::directory::Dir;
 use super::disk::Transactions;
+use super::hard_links::Identity;
 use super::pseudo::PseudoEntry;
 use crate::file::{Object, Pipe};
 use crate::prelude::*;
@@ -28,6 +29,7 @@ pub struct Inode {
     pub(super) planned_mount: Cell<Option<u32>>,
     /// See [`super::hard_links`].
     pub(super) are_links_joined: Cell<bool>,
+    pub(super) identity: Cell<Identity>,
     /// How many dentries refer to it.
     pub(super) dentries: Cell<u32>,
     /// How many open files refer to it.
@@ -170,6 +172,7 @@ impl Inode {
             transactions: Cell::default(),
             planned_mount: Cell::new(None),
             are_links_joined: Cell::new(false),
+            identity: Cell::new(Identity::UNSEEN),
             dentries: Cell::new(0),
             opens,
             awaits_name,

@@ -28,7 +28,7 @@ impl Leases {
 
     /// For `/proc/locks`: the line of each lease, and those of who waits for it.
     pub(super) fn rows(&self, waits: &Waits) -> impl Iterator<Item = Vec<String>> {
-        self.held.iter().map(move |&Lease { inode, device, taker, kind, demand, file }| {
+        self.held.iter().map(move |&Lease { inode, shown, device, taker, kind, demand, file }| {
             let state = if demand.is_some() { "BREAKING" } else { "ACTIVE" };
             let access = match demand.map_or(kind, |(kind, _)| kind) {
                 F_RDLCK => "READ",
@@ -37,7 +37,7 @@ impl Leases {
             };
             let (pid, major, minor) = (taker.0, device >> 8, device & 0xff);
             let mut rows = vec![format!(
-                "LEASE  {state:<9} {access} {pid} {major:02x}:{minor:02x}:{inode} 0 EOF"
+                "LEASE  {state:<9} {access} {pid} {major:02x}:{minor:02x}:{shown} 0 EOF"
             )];
             let first = self.held.iter().find(|it| it.inode == inode && it.demand.is_some());
             for (&tid, &(pid, wanted, needed)) in &self.breakers {
@@ -55,6 +55,8 @@ impl Leases {
 struct Lease {
     file: FileId,
     inode: u64,
+    /// What `/proc/locks` calls the inode.
+    shown: u64,
     device: u64,
     taker: Pid,
     /// `F_RDLCK` or `F_WRLCK`.
@@ -83,7 +85,8 @@ pub fn set(kernel: &mut Kernel, fd: Fd, file: FileId, kind: u32) -> SyscallResul
     }
     if !is_held {
         let (inode, device, taker) = (dentry.number, dentry.device(), kernel.pid());
-        let lease = Lease { file, inode, device, taker, kind, demand: None };
+        let lease =
+            Lease { file, inode, shown: dentry.shown_number(), device, taker, kind, demand: None };
         kernel.filesystem.leases.held.push(lease);
         owner::adopt(kernel, file, fd);
     }

@@ -62,6 +62,8 @@ impl Locks {
 #[derive(Clone)]
 struct Lock {
     inode: u64,
+    /// What `/proc/locks` calls the inode.
+    shown: u64,
     device: u64,
     /// The process that asked for it, which may since have ended.
     taker: Pid,
@@ -95,14 +97,14 @@ pub struct FlockArgs {
 
 impl Lock {
     fn row(&self) -> String {
-        let Self { inode, device, bytes: Range { start, end }, .. } = self;
+        let Self { shown, device, bytes: Range { start, end }, .. } = self;
         let (class, pid) = match self.owner {
             Owner::Table(_) => ("POSIX ", self.taker.0 as i32),
             Owner::Description(_) => ("OFDLCK", -1),
             Owner::Flock(_) => ("FLOCK ", self.taker.0 as i32),
         };
         let access = if self.kind == F_WRLCK { "WRITE" } else { "READ" };
-        let file = format!("{:02x}:{:02x}:{inode}", device >> 8, device & 0xff);
+        let file = format!("{:02x}:{:02x}:{shown}", device >> 8, device & 0xff);
         let last = if *end == END { "EOF".into() } else { format!("{}", end - 1) };
         format!("{class} ADVISORY  {access} {pid} {file} {start} {last}")
     }
@@ -177,8 +179,10 @@ fn join_links(kernel: &mut Kernel, file: FileId) {
 pub fn flock(kernel: &mut Kernel, file: FileId, kind: u32, waits: bool) -> SyscallResult {
     join_links(kernel, file);
     let (inode, taker) = (inode_of(&kernel.files, file), kernel.pid());
-    let device = kernel.files[file].dentry.as_ref().map_or(0, |dentry| dentry.device());
-    let request = Lock { inode, device, taker, owner: Owner::Flock(file), bytes: 0..END, kind };
+    let dentry = kernel.files[file].dentry.as_ref();
+    let (shown, device) = dentry.map_or((inode, 0), |it| (it.shown_number(), it.device()));
+    let request =
+        Lock { inode, shown, device, taker, owner: Owner::Flock(file), bytes: 0..END, kind };
     // As on Linux, a lock that is being converted is lost first.
     release(kernel, file, |lock| lock.owner == request.owner && lock.kind != kind);
     acquire(kernel, file, request, waits)
@@ -232,6 +236,7 @@ fn decode(kernel: &mut Kernel, file: FileId, command: u32, record: FlockArgs) ->
     };
     let request = Lock {
         inode: dentry.number,
+        shown: dentry.shown_number(),
         device: dentry.device(),
         taker: kernel.pid(),
         owner,

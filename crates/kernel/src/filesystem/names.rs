@@ -152,7 +152,7 @@ pub fn rename(kernel: &mut Kernel, from: &Last, to: &Last, flags: u32) -> Result
     let (dentry, target) = find_both(kernel, from, to, flags)?;
     super::hard_links::join(kernel, &dentry);
     if target.as_ref().is_some_and(|target| target.is_same_file(&dentry)) {
-        return Ok(());
+        return Ok(super::hard_links::require_one_identity(kernel, &dentry)?);
     }
     require_removable(kernel, &from.dir, &dentry, dentry.is_dir())?;
     let last_moved = target.as_ref().filter(|_| exchanges).unwrap_or(&dentry);

@@ -97,7 +97,7 @@ impl Stat {
         };
         Self {
             device: dentry.device(),
-            number: dentry.number,
+            number: dentry.shown_number(),
             links: links.into(),
             mode: attributes.mode,
             uid: attributes.uid,

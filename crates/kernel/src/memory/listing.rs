@@ -21,7 +21,7 @@ impl Mapping {
         let letter = |access, letter| if self.protection.contains(access) { letter } else { '-' };
         let (device, number) = match self.source() {
             Some(Source::Input { dentry, .. } | Source::Written { dentry, .. }) => {
-                (dentry.device(), dentry.number)
+                (dentry.device(), dentry.shown_number())
             }
             Some(Source::Shared { extent, .. }) => (1, extent.id()),
             Some(Source::Trampolines { .. }) | None => (0, 0),

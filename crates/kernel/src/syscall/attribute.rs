@@ -3,6 +3,7 @@
 use linux_raw_sys::general::*;
 
 use super::{HERE, allow_only};
+use crate::filesystem::hard_links::{self, Seen};
 use crate::filesystem::status::{Stat, StatFs, Statx};
 use crate::filesystem::{self, Access, Attributes, Dentry, Timestamp, Walk, inotify};
 use crate::prelude::*;
@@ -82,6 +83,11 @@ fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Resul
         false => Walk::find_text(kernel, fd, path, flags)?,
     };
     filesystem::sharing::on_status(kernel, &dentry);
+    let is_of_descriptor = flags & AT_EMPTY_PATH != 0 && dentry.opens.get() > 0;
+    hard_links::on_status(
+        &dentry,
+        if is_of_descriptor { Seen::ByDescriptor } else { Seen::ByName },
+    );
     Ok(dentry)
 }
 

@@ -6,7 +6,7 @@
 
 **Fix.** No fork is advised that a workload precedes, and a sweep or a hunt names the processes that begin before its fork. See [what forks and branches share](../what-forks-share.md).
 
-**Test.** `no_fork_is_advised_that_would_share_a_workload_or_a_drawn_fault` and `what_comes_before_a_chosen_fork_is_named` in `tests/tests/forks.rs`.
+**Test.** `no_fork_is_advised_that_would_share_a_workload` and `what_comes_before_a_chosen_fork_is_named` in `tests/tests/forks.rs`.
 
 **Cost.** None in a run.
 

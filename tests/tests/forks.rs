@@ -243,7 +243,8 @@ fn one_snapshot_serves_all_seeds_and_gives_the_digests_of_reruns() {
 fn advice(scenario: &str) -> Option<String> {
     let bench = slow_bench(&scenario.replace("12s", "6s"));
     bench.write("server.sh", format!("head -c 3G /dev/zero | md5sum\n{SERVER}"));
-    let said = bench.tidelock("hunt s.yaml --store store --runs 1").expect(0).stderr;
+    let hunt = "hunt s.yaml --store store --runs 1 --rerun-percent 0";
+    let said = bench.tidelock(hunt).expect(0).stderr;
     Some(said.split_once("`--fork-at ")?.1.split_once('`')?.0.into())
 }
 
@@ -253,9 +254,13 @@ fn a_hunt_says_when_a_fork_would_pay() {
 }
 
 #[test]
-fn no_fork_is_advised_that_would_share_a_workload_or_a_drawn_fault() {
-    let early_workload = "start_time: 0, ready: { prints: . }";
+fn no_fork_is_advised_that_would_share_a_workload() {
+    let early_workload = "start_time: 0, ready: { prints: '^[0-9]+ [0-9]+$' }";
     assert_eq!(advice(&SCENARIO.replace("start_time: 1s..5s", early_workload)), None);
+}
+
+#[test]
+fn no_fork_is_advised_that_would_share_a_drawn_fault() {
     let waiting = SCENARIO.replace("start_time: 1s..5s", "after: server");
     let fault = "faults: [{ do: pause, hosts: client, on_output: ., for: 1ms..9ms }]";
     assert_eq!(advice(&(waiting + fault)), None);

@@ -52,7 +52,9 @@ pub struct Network {
 impl Network {
     /// Its hosts are `h0`, `h1` and so on, and have no processes yet.
     pub fn draw(random: &mut Rng) -> Self {
-        let scenario = json!({ "general": { "seed": random.u32(..) }, "faults": [] });
+        // `programs/peers.h` counts from this date, and a network with a graph may get Shadow's.
+        let general = json!({ "seed": random.u32(..), "date": "2027-01-01" });
+        let scenario = json!({ "general": general, "faults": [] });
         let mut network = Self {
             scenario,
             hosts: vec![],

@@ -156,6 +156,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [copied-pair-breaks](copied-pair-breaks.md): A copy of a function with a moved pair of instructions crashed
 - [copy-completes-line](copy-completes-line.md): Copied bytes that completed a new line were left out of it
 - [copy-of-stderr-unheard](copy-of-stderr-unheard.md): What `perror` wrote was unheard
+- [copy-onto-own-link-empties](copy-onto-own-link-empties.md): A copy onto a file's own hard link emptied the file
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
 - [cork-stalls-full-buffer](cork-stalls-full-buffer.md): A cork stalled a buffer that is smaller than a segment
 - [corked-datagram-ignored-connect](corked-datagram-ignored-connect.md): A corked datagram kept its destination through `connect`
@@ -257,6 +258,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
+- [exit-taken-for-launch](exit-taken-for-launch.md): A server's exit with 0 was taken for a launch
 - [expected-failure-fails-test](expected-failure-fails-test.md): `unittest.expectedFailure` failed a marked test
 - [expired-key-is-outage](expired-key-is-outage.md): An expired key was taken for an outage
 - [expired-loses-its-files](expired-loses-its-files.md): Expired runs became nondeterministic after a repair
@@ -315,6 +317,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [fleet-corners](fleet-corners.md): Small faults in the commands for sweeps and fleets
 - [fleet-hunt-ignores-core-time](fleet-hunt-ignores-core-time.md): A hunt on a fleet never ended beside a looping seed
 - [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
+- [folder-kind-stops-a-run](folder-kind-stops-a-run.md): A second `test -d` of a shared folder stopped a run
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
 - [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
@@ -348,6 +351,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
 - [fuzz-claim-stale](fuzz-claim-stale.md): The promise about bad input rested on old fuzzing (K70)
 - [fuzzer-fails-at-named-stop](fuzzer-fails-at-named-stop.md): The mutator of calls took a documented stop for a failure
+- [fuzzers-rounds-pass-for-servers](fuzzers-rounds-pass-for-servers.md): A fuzzer's rounds passed for servers
 - [gate-port-starved](gate-port-starved.md): A few idle connections silenced a store node
 - [gate-test-race](gate-test-race.md): A test of the gate raced with the nodes that it watched (K46)
 - [gdb-loses-read-debug-file](gdb-loses-read-debug-file.md): gdb missed a debug file among the run's inputs
@@ -456,6 +460,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [injected-sigbus-fails-run](injected-sigbus-fails-run.md): A process was blamed for the SIGBUS of a `disk_full` fault
 - [installation-lost](installation-lost.md): A power cut took back a server's installation
 - [installed-hard-links-split](installed-hard-links-split.md): Installed hard links were separate files
+- [installed-link-hides-shared-change](installed-link-hides-shared-change.md): An installed hard link hid a change in a shared volume
 - [installed-private-map-stale](installed-private-map-stale.md): A writable private mapping of an installed file missed a later write
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
@@ -555,6 +560,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [live-restore-refuses-inputs](live-restore-refuses-inputs.md): A backup that was restored over running keepers stopped new sweeps
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
 - [local-run-has-zeros](local-run-has-zeros.md): A local run stored zeros for a file's old bytes
+- [locked-pages-not-resident](locked-pages-not-resident.md): Locked pages were not resident, and moved ones counted twice
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
@@ -621,6 +627,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [named-errors-unrecognised](named-errors-unrecognised.md): Go's logged panics and MariaDB's errors were not taken to name the disk
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [named-process-passes](named-process-passes.md): A named Python process could die unheard
+- [namesake-stops-sweep](namesake-stops-sweep.md): A file that no guest had asked for stopped a sweep
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [nap-proof-stalls-poller](nap-proof-stalls-poller.md): Proving a poller idle cost far more than its polls
 - [narrow-hold-silences-host](narrow-hold-silences-host.md): A hold on one port silenced its whole host
@@ -845,6 +852,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [repair-replaces-failures](repair-replaces-failures.md): A repair turned two failures into passes
+- [repair-revives-overruled-failure](repair-revives-overruled-failure.md): A repair brings an overruled failure back
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [replaced-copy-unseen](replaced-copy-unseen.md): A shelf missed a file that was moved over a copy
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
@@ -919,6 +927,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
 - [second-repair-loses-beginning](second-repair-loses-beginning.md): A second repair left a forked run without its beginning
 - [second-repair-trusts-order](second-repair-trusts-order.md): A second repair left expired runs without their files
+- [second-run-repeats-first-seed](second-run-repeats-first-seed.md): `--detach` looked for drawn names with the first seed again
 - [second-sdk-check-hides-first](second-sdk-check-hides-first.md): One check of assertions hid the silence of another
 - [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
 - [section-disguised-for-gdb](section-disguised-for-gdb.md): A section that gdb read otherwise than we did forged a line
@@ -1015,7 +1024,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
 - [snapshot-exceeds-budget](snapshot-exceeds-budget.md): A snapshot of a preforking server took many times its budget
 - [snapshot-of-skipped-journal](snapshot-of-skipped-journal.md): A snapshot of a skipped keeper's whole disk ended the warning
-- [snapshot-unsaved-near-budget](snapshot-unsaved-near-budget.md): A snapshot is sometimes not saved near the memory budget
+- [snapshot-unsaved-near-budget](snapshot-unsaved-near-budget.md): A snapshot was sometimes not saved near the memory budget
 - [snapshot-unused-on-6.1](snapshot-unused-on-6.1.md): A restored run could begin again from time zero
 - [snmp6-short](snmp6-short.md): `/proc/net/snmp6` lacked most of its keys
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
@@ -1081,6 +1090,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stop-faults-is-missing](stop-faults-is-missing.md): A workload could not stop the faults
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
 - [stopped-reader-blames-filter](stopped-reader-blames-filter.md): A stop blames the filter whose reader it has ended
+- [stopped-worker-excuses-master](stopped-worker-excuses-master.md): A master that stopped its worker passed on that excuse
 - [store-dated-late](store-dated-late.md): A store through a mapping was dated by the next look at its file
 - [store-fills-disk](store-fills-disk.md): A small store could fill the disk, or earn any budget (K21)
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
@@ -1088,6 +1098,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [store-overwrites-itself](store-overwrites-itself.md): A repeated store that overwrote itself ended where real time said
 - [store-tests-guess](store-tests-guess.md): A store's writer could test a guess at the submitter's file (K21)
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
+- [stored-formula-computed](stored-formula-computed.md): A stored run with a formula in a script gave another run
 - [stores-ignore-disk-size](stores-ignore-disk-size.md): Stores into a mapping ignored the disk's size
 - [strangers-plan-takes-files](strangers-plan-takes-files.md): `results` with a stranger's plan uploaded the user's files
 - [strangers-take-all-descriptors](strangers-take-all-descriptors.md): Connections with no certificate could take all of a server's descriptors
@@ -1168,6 +1179,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unknown-must-reach-passes](unknown-must-reach-passes.md): A message in `must_reach` that no run declared asked for nothing
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
+- [unlisted-fatal-line-passes](unlisted-fatal-line-passes.md): A fatal line in an unlisted log let an earlier error excuse the end
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
 - [unmatched-image-ignored](unmatched-image-ignored.md): Unmatched image ignored
 - [unmet-without-results](unmet-without-results.md): An assertion failed as never met, though a run without a result may have met it

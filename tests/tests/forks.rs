@@ -243,8 +243,7 @@ fn one_snapshot_serves_all_seeds_and_gives_the_digests_of_reruns() {
 fn advice(scenario: &str) -> Option<String> {
     let bench = slow_bench(&scenario.replace("12s", "6s"));
     bench.write("server.sh", format!("head -c 3G /dev/zero | md5sum\n{SERVER}"));
-    let hunt = "hunt s.yaml --store store --runs 1 --rerun-percent 0";
-    let said = bench.tidelock(hunt).expect(0).stderr;
+    let said = bench.tidelock("hunt s.yaml --store store --runs 1").expect(0).stderr;
     Some(said.split_once("`--fork-at ")?.1.split_once('`')?.0.into())
 }
 

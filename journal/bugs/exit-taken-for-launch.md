@@ -8,6 +8,6 @@
 
 **Test.** `borrowed_excuses::a_server_that_has_long_been_ready_leaves_its_place_to_no_worker` and `a_server_that_has_run_in_the_foreground_is_no_launcher_at_its_next_start`.
 
-**Cost.** A server that forks late needs a `ready` that comes no sooner. Two twins stay open: `worker-stands-in-for-daemon` and `listener-stands-in-for-server`.
+**Cost.** A server that forks late needs a `ready` that comes no sooner. Two twins were closed later: [a listener](listener-stands-in-for-server.md) and [a worker](worker-stands-in-for-daemon.md).
 
 **Found by** an independent test of verdicts.

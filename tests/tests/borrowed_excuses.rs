@@ -53,9 +53,49 @@ fn a_server_that_has_long_been_ready_leaves_its_place_to_no_worker() {
         "",
         &[
             (&format!("exec {late}"), PORT, Fails),
-            (&format!("sleep 5; exec {prompt}"), PORT, Passes),
-            (&format!("sleep 5; exec {prompt}"), RUNS_ON, Passes),
+            (&format!("sleep 5; exec {prompt}"), PORT, Asks),
+            (&format!("sleep 5; exec {prompt}"), RUNS_ON, Asks),
             (&format!("{} & sleep 5", server("sleep 99")), PORT, Passes),
+        ],
+    );
+}
+
+#[test]
+fn what_a_launcher_leaves_passes_only_if_it_is_known_to_be_the_server() {
+    let (serves, master) = (server("sleep 99"), server("fork or sleep 99; sleep 5"));
+    let prints = "ready: { prints: up }, expected_final_state: running";
+    let probe = "ready: { run: test -e up }, expected_final_state: running";
+    let forks_at_once = server("fork or sleep 99");
+    check_scripts(
+        "",
+        &[
+            (&format!("{serves} & exec true"), PORT, Passes),
+            (&format!("{serves} & exec true"), RUNS_ON, Asks),
+            (&format!("{master} &"), PORT, Asks),
+            (&format!("{master} &"), RUNS_ON, Asks),
+            (&format!("{forks_at_once} &"), PORT, Asks),
+            (&format!("{forks_at_once}; sleep 5"), PORT, Asks),
+            ("(sleep 1; echo up; exec sleep 1d) &", prints, Passes),
+            ("(echo up; exec sleep 1d) & sleep 1; echo up", prints, Asks),
+            ("(sleep 1; : > up; exec sleep 1d) &", probe, Asks),
+        ],
+    );
+}
+
+#[test]
+fn only_a_subshell_with_a_parent_shares_the_excuse_of_a_search() {
+    let perl = "perl -e 'sleep 2; warn qq(fatal\\n); system qw(grep -q word /dev/null); exit 1'";
+    let search = "sleep 2; grep -q word /dev/null && echo found";
+    check_scripts(
+        "",
+        &[
+            (&format!("setsid -f {perl}; exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("{perl} & exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("({perl}; exit) & exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("{perl}; exec sleep 1d"), RUNS_ON, Passes),
+            (&format!("bash -c '{search}' & exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("( ({search}) &); exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("({search}) & exec sleep 1d"), RUNS_ON, Passes),
         ],
     );
 }

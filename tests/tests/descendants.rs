@@ -218,8 +218,10 @@ fn a_server_may_go_into_the_background() {
     let probe =
         "ready: { run: [bash, -c, ': > /dev/tcp/127.0.0.1/7000'] }, expected_final_state: running";
     let always = &format!("{PORT}, restart: always");
-    for process in [PORT, PRINTS, RUNS_ON, probe, always] {
-        check_scripts(&[(&early("sleep 99"), process, Passes)]);
+    for (process, expected) in
+        [(PORT, Passes), (PRINTS, Passes), (RUNS_ON, Asks), (probe, Asks), (always, Passes)]
+    {
+        check_scripts(&[(&early("sleep 99"), process, expected)]);
         for rest in ["kill, for: 1s", "kill, signal: SIGTERM, for: 1s", "restart", "crash, for: 1s"]
         {
             // The second comes before the next start's server has listened.
@@ -227,7 +229,7 @@ fn a_server_may_go_into_the_background() {
             let text = &early("sleep 99");
             assert_eq!(
                 Script { process, rest, ..Script::of(text) }.ruling(),
-                Passes,
+                expected,
                 "{process} {rest}"
             );
         }
@@ -235,11 +237,11 @@ fn a_server_may_go_into_the_background() {
     let text = &format!("echo start; {}", early("sleep 99"));
     assert_eq!(Script { process: always, ..Script::of(text) }.prints(0), "start up");
     check_scripts(&[
-        (&late("sleep 99"), PORT, Passes),
+        (&late("sleep 99"), PORT, Asks),
         (
             &late("sleep 99"),
             "ready: { port: 7000 }, shutdown_time: 9s, expected_final_state: { signaled: SIGTERM }",
-            Passes,
+            Asks,
         ),
         ("redis-server --port 7000 --daemonize yes", PORT, Passes),
         (&late("sleep 9"), PORT, Fails),

@@ -1,5 +1,5 @@
 //! A process that is to run on may exit with 0 if it has put its server in the background. That *main process*
-//! is then held to the expected state in its place.
+//! is then held to the expected state in its place. The exit is undecided unless the facts show that this is the server.
 
 use tidelock_protocol::record::{Stage, State};
 use tidelock_protocol::world::ProcessPlan;
@@ -25,6 +25,21 @@ pub fn is_launch(start: &Process, planned: &ProcessPlan, summary: &HostSummary) 
     let is_waiting = start.ready_at.is_none();
     let outcome = service.state_that_ended(start);
     is_known && is_waiting && !matches!(outcome, Some(State::Failed | State::Finished))
+}
+
+/// Whether the process that a launched `start` leaves is known to be the server: `ready` names what that process
+/// was the first to do. A helper may listen or answer a probe too, and a worker inherits a socket as a daemon does.
+pub fn is_proven(start: &Process, planned: &ProcessPlan) -> bool {
+    let (Some(main), Some(end)) = (start.main, &start.end) else {
+        return matches!(planned.lifecycle.ready, Readiness::Port(_) | Readiness::Line);
+    };
+    let is_first = start.ready_at.is_none_or(|ready| main.since <= ready);
+    match planned.lifecycle.ready {
+        Readiness::Port(_) => is_first && main.since != end.at,
+        // A launcher that outlives the line may have written it as well.
+        Readiness::Line => is_first && end.at < main.since,
+        _ => false,
+    }
 }
 
 /// Returns the main process of a launched `start`, if that has ended while nothing had told the service to.

@@ -147,7 +147,9 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     allow.extend(reports.iter().map(|bad| bad.entry.to_string()));
     allow.dedup();
     let stays_down = match role {
-        Role::Leader { planned, .. } => planned.expected == Status::Running,
+        Role::Leader { planned, may_have_launched, .. } => {
+            planned.expected == Status::Running && !may_have_launched
+        }
         Role::Descendant { doubt, .. } => doubt != Some(Doubt::Collected),
         Role::Child => false,
     };
@@ -158,9 +160,16 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
             "\n  that could not be decided: it had mapped more, but may have touched less";
     }
     // A process that dies with a report has failed, whoever it was.
-    if let (Role::Descendant { doubt: Some(doubt), .. }, true) = (role, reports.is_empty()) {
+    let doubt = match role {
+        Role::Leader { may_have_launched: true, .. } => Some(
+            "it may have put its server in the background, or have left only a helper or a worker",
+        ),
+        Role::Descendant { doubt, .. } => doubt.map(explain),
+        Role::Leader { .. } | Role::Child => None,
+    };
+    if let (Some(doubt), true) = (doubt, reports.is_empty()) {
         failure = failure.undecided();
-        write!(failure.text, "\n  that could not be decided: {}", explain(doubt)).ok();
+        write!(failure.text, "\n  that could not be decided: {doubt}").ok();
     }
     Finding {
         failure,

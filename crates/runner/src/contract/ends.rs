@@ -36,6 +36,8 @@ pub enum Role<'a> {
         started_as: &'a str,
         /// Its policy starts it again, or would but for a fault or an early end of the run.
         comes_back: bool,
+        /// It has exited with 0, and what it leaves may or may not be its server.
+        may_have_launched: bool,
     },
     /// The [`judgement`] doesn't clear its failure, or it is a daemon that has crashed.
     Descendant {
@@ -112,28 +114,34 @@ impl<'a> Ends<'a> {
     }
 }
 
-/// Returns the end that stands for each start, if that has come.
+/// Returns the ends that stand for each start, as far as they have come.
 fn leaders<'a>(
     contract: &Contract<'a>,
     summary: &'a HostSummary,
     services: &[Service<'a>],
 ) -> Vec<Ending<'a>> {
-    let endings = summary.processes.iter().filter_map(|start| {
+    let mut endings = Vec::new();
+    for start in &summary.processes {
         let planned = &contract.plan.processes[start.planned as usize];
         let service = &services[start.planned as usize];
         let is_last = service.starts.last().is_some_and(|&last| std::ptr::eq(last, start));
         let comes_back = planned.lifecycle.restart.is_some()
             && (!is_last || service.is_kept_down() || contract.is_interrupted);
-        let (id, started_as, end) = if background::is_launch(start, planned, summary) {
-            let server = background::lost_server(start, summary)?;
-            (server.id, &server.end.program, &server.end)
-        } else {
-            (start.leader, &start.program, start.end.as_ref()?)
+        let mut add = |id, started_as: &'a str, end, may_have_launched| {
+            let role = Role::Leader { planned, started_as, comes_back, may_have_launched };
+            endings.push(Ending { id, place: Some(start.planned), role, end });
         };
-        let role = Role::Leader { planned, started_as, comes_back };
-        Some(Ending { id, place: Some(start.planned), role, end })
-    });
-    endings.collect()
+        let is_launch = background::is_launch(start, planned, summary);
+        if let Some(end) = &start.end
+            && !(is_launch && background::is_proven(start, planned))
+        {
+            add(start.leader, &start.program, end, is_launch);
+        }
+        if is_launch && let Some(server) = background::lost_server(start, summary) {
+            add(server.id, &server.end.program, &server.end, false);
+        }
+    }
+    endings
 }
 
 /// Counts in `uses` what the built-in entries have allowed on `host`, and the statuses that parents have dropped.

@@ -12,6 +12,7 @@ const SEARCHERS: [&str; 10] =
 /// These, and the searchers, write for as long as anybody reads.
 const FILTERS: [&str; 11] =
     ["cat", "cmp", "cut", "diff", "find", "head", "ps", "seq", "tail", "tr", "yes"];
+const SHELLS: [&str; 5] = ["bash", "busybox", "dash", "sh", "zsh"];
 const TOOL_FOLDERS: [&str; 4] = ["/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/"];
 /// Where a link in one of those may lead.
 const LIBRARY_FOLDERS: [&str; 3] = ["/lib/", "/usr/lib/", "/usr/libexec/"];
@@ -26,12 +27,14 @@ pub enum BuiltIn {
 
 impl BuiltIn {
     /// Returns the entry for a status that had these `owners`, in order. An exit must be silent all the way.
+    /// Only subshells hand the entry on: any other program may have a reason of its own for the same status.
     pub fn for_status_of(owners: &[&Descendant]) -> Option<Self> {
-        let first = owners.first()?;
-        let is_any = |tools: &[&str]| {
-            let mut names = first.installed.iter().flat_map(tool_names);
-            names.any(|name| tools.contains(&name))
-        };
+        let (first, passers) = owners.split_first()?;
+        let is_subshell = |it: &&Descendant| it.is_fork && !it.is_daemon() && runs_any(it, &SHELLS);
+        if !passers.iter().all(is_subshell) {
+            return None;
+        }
+        let is_any = |tools: &[&str]| runs_any(first, tools);
         let is_silent = owners.iter().all(|owner| {
             owner.end.circumstances.is_some_and(|circumstances| !circumstances.deeds.has_written)
         });
@@ -53,6 +56,10 @@ impl BuiltIn {
             Self::ReaderGone => "a filter's SIGPIPE, which is built in",
         }
     }
+}
+
+fn runs_any(process: &Descendant, tools: &[&str]) -> bool {
+    process.installed.iter().flat_map(tool_names).any(|name| tools.contains(&name))
 }
 
 /// Returns the names of the system's tools that this program is: that of its file, of the link by which it was

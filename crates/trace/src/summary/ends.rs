@@ -37,6 +37,8 @@ pub struct Descendant {
     /// The place in [`HostSummary::processes`] of its start.
     pub start: Option<usize>,
     pub installed: Option<Installed>,
+    /// It has called no `exec` since it was forked.
+    pub is_fork: bool,
     /// The process that waited for it, and when.
     pub collection: Option<(u32, Instant)>,
     /// The end of a parent that had not collected it by then, or that a fault had ended before it.
@@ -79,7 +81,7 @@ impl HostSummary {
             || self.spinners.iter().any(|known| known.process == id);
         let member =
             if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
-        let Member { path, planned, parent_end, .. } =
+        let Member { path, planned, is_fork, parent_end, .. } =
             member.unwrap_or_else(|| Member { path: UNKNOWN_PROGRAM.into(), ..Member::default() });
         let start = self
             .processes
@@ -106,6 +108,7 @@ impl HostSummary {
                 planned,
                 start,
                 installed,
+                is_fork,
                 collection: None,
                 parent_end,
                 end,

@@ -121,6 +121,7 @@ struct Member {
     path: String,
     planned: Option<u32>,
     parent: u32,
+    is_fork: bool,
     /// It is noted only if a fault was its cause.
     parent_end: Option<ParentEnd>,
 }
@@ -247,8 +248,10 @@ impl HostSummary {
         let inherited = || self.members.get(&parent).or(self.members.get(&id))?.planned;
         let planned = planned.or_else(inherited);
         let before_exec = self.members.get(&id).and_then(|member| member.parent_end);
-        self.members
-            .insert(id, Member { path: path.into(), planned, parent, parent_end: before_exec });
+        let is_fork = !self.members.contains_key(&id);
+        let member =
+            Member { path: path.into(), planned, parent, is_fork, parent_end: before_exec };
+        self.members.insert(id, member);
     }
 
     /// The last moment of a `strike` that began `at` that time. A heal may have ended it early.

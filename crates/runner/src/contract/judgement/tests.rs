@@ -48,6 +48,7 @@ fn failed(status: Status) -> Failed {
         planned: Some(0),
         start: Some(0),
         installed: None,
+        is_fork: false,
         collection: None,
         parent_end: None,
         end: end(5000, status),
@@ -283,7 +284,10 @@ fn a_built_in_entry_is_for_the_installed_file() {
 fn a_status_that_is_passed_on_counts_as_its_first_owners() {
     let child = |status| failed(status).collected_by(WRAPPER);
     let (asked, nothing_found) = (Undecided(Uncollected), Allowed(BuiltIn::NothingFound));
-    let complains = wrapper(5001, 1).with(|facts| facts.deeds.has_written = true);
+    let shell = || wrapper(5001, 1).runs("/usr/bin/bash", "/bin/bash");
+    let subshell = || Failed(Descendant { is_fork: true, ..shell().0 });
+    let daemon = subshell().with(|facts| facts.parent = 1);
+    let complains = subshell().with(|facts| facts.deeds.has_written = true);
     let table = [
         ([child(Exited(3)), wrapper(5001, 3)], vec![(CHILD, asked)]),
         ([child(Exited(3)), wrapper(5001, 3).collected()], vec![(CHILD, Dropped)]),
@@ -292,7 +296,10 @@ fn a_status_that_is_passed_on_counts_as_its_first_owners() {
         ([child(Exited(3)), wrapper(5001, 3).holder()], vec![(WRAPPER, Fails)]),
         ([child(Signalled(9)).struck(), wrapper(5001, 137)], vec![]),
         ([child(Signalled(11)), wrapper(5001, 139)], vec![(WRAPPER, asked)]),
-        ([child(Exited(1)).grep(), wrapper(5001, 1)], vec![(CHILD, nothing_found)]),
+        ([child(Exited(1)).grep(), subshell()], vec![(CHILD, nothing_found)]),
+        ([child(Exited(1)).grep(), wrapper(5001, 1)], vec![(CHILD, asked)]),
+        ([child(Exited(1)).grep(), shell()], vec![(CHILD, asked)]),
+        ([child(Exited(1)).grep(), daemon], vec![(CHILD, asked)]),
         ([child(Exited(1)).grep(), complains], vec![(CHILD, asked)]),
         (
             [child(Exited(1)).grep(), wrapper(6001, 1)],

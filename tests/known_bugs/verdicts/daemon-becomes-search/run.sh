@@ -1,10 +1,10 @@
 #!/bin/bash
-# What goes wrong: a daemon says that it has failed, looks for leftovers with `grep`, and exits with 1. The run passes.
-# The cause: it seems to pass on the silent status of `grep`. What it wrote before is forgotten, for the sake of `set -x`.
+# What goes wrong: a daemon says that it has failed, and replaces itself with a `grep` that finds nothing. The run passes.
+# The cause: what it wrote before `exec` is forgotten, so it looks like the filter of `tee >(grep ERROR)`.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"
 
 cat > app.sh <<'END'
-setsid -f perl -e 'sleep 2; warn qq(fatal: bad state\n); system qw(grep -q word /dev/null) if $ARGV[0] eq q(plain); exit 1' "$1"
+setsid -f perl -e 'sleep 2; warn qq(fatal: bad state\n); exec qw(grep -q word /dev/null) if $ARGV[0] eq q(plain); exit 1' "$1"
 exec sleep 99
 END
 scenario() {

@@ -557,6 +557,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [linked-upgrade-mixes-builds](linked-upgrade-mixes-builds.md): A version that was linked into place mixed two builds
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
+- [listener-stands-in-for-server](listener-stands-in-for-server.md): A helper that listened stood in for the server
 - [live-restore-refuses-inputs](live-restore-refuses-inputs.md): A backup that was restored over running keepers stopped new sweeps
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
 - [local-run-has-zeros](local-run-has-zeros.md): A local run stored zeros for a file's old bytes
@@ -921,6 +922,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
 - [sealed-write-refused-whole](sealed-write-refused-whole.md): A write past the end of a file with `F_SEAL_GROW` was refused whole
+- [search-excuses-daemon](search-excuses-daemon.md): A search that found nothing excused a daemon
 - [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
 - [second-daemon-loses-grace](second-daemon-loses-grace.md): The slower of two daemons lost its grace
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
@@ -1263,6 +1265,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [worker-misjudges-memory](worker-misjudges-memory.md): Workers kept room only for a sweep's mean run
 - [worker-orders-runs](worker-orders-runs.md): A worker could have seeds run that nobody ordered
 - [worker-spoils-finished-run](worker-spoils-finished-run.md): A worker's fact made a finished run unfetchable
+- [worker-stands-in-for-daemon](worker-stands-in-for-daemon.md): A worker stood in for the master of a daemon
 - [worker-starts-slowly-behind-a-cut](worker-starts-slowly-behind-a-cut.md): A worker that started while it was cut off from the elected keeper waited 7 s for a job
 - [working-relay-has-no-result](working-relay-has-no-result.md): A relay that worked between its polls could never pass
 - [wrapped-reports-unheard](wrapped-reports-unheard.md): Reports went unheard for what was around them

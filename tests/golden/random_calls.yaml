@@ -7,5 +7,5 @@ hosts:
     absent: ["*"]
     may_crash: [random_calls]
     # Its children end with the statuses and the signal that they have drawn.
-    allow: [{ exit: 1 }, { exit: 2 }, { exit: 3 }, { exit: 4 }, { exit: 5 }, { exit: 6 }, { exit: 8 }, { exit: 10 }, { exit: 11 }, { exit: 12 }, { exit: 22 }, { exit: 26 }, { exit: 28 }, { exit: 29 }, { exit: 31 }, { exit: 41 }, { exit: 43 }, { exit: 56 }, { exit: 74 }, { exit: 88 }, { exit: 112 }, { exit: 128 }, { exit: 193 }, { exit: 250 }, { exit: 255 }, { signal: SIGKILL }]
+    allow: [{ exit: 1 }, { exit: 2 }, { exit: 3 }, { exit: 4 }, { exit: 8 }, { exit: 22 }, { exit: 29 }, { exit: 31 }, { exit: 43 }, { exit: 88 }, { exit: 112 }, { exit: 128 }, { exit: 193 }, { exit: 255 }, { signal: SIGKILL }]
     processes: [{ path: /bin/random_calls, args: 1 50000 }]

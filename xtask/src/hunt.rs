@@ -25,7 +25,8 @@ pub fn hunt(shell: &Shell) -> Result<()> {
     let (store, run) = (format!("{FOLDER}/store"), format!("{FOLDER}/stall.run"));
 
     // One run has 3,900 processes, and keeps every processor busy.
-    let options = ["--store", &store, "--runs", "20", "--jobs", "1"];
+    let workers = thread::available_parallelism()?.to_string();
+    let options = ["--store", &store, "--runs", "20", "--jobs", "1", "--workers", &workers];
     let hunt = cmd!(shell, "{tidelock} hunt examples/driftnet/chaos.yaml {options...}");
     // It exits with 1 when it finds what we are after.
     hunt.ignore_status().run()?;

@@ -108,7 +108,7 @@ fn build_tests() -> Result<()> {
 /// `tidelock` in the folder `build`.
 fn nextest(profile: &str, filter: &str, build: &str) -> Result<Failed> {
     let mut command = cargo("nextest run --binaries-metadata target/test-programs.json");
-    command.args(["--profile", profile, "--filterset", filter]);
+    command.args(["--profile", profile, "--filterset", filter, "--retries", "0"]);
     command.arg(format!("--tool-config-file=xtask:{}", times::write_priorities()?.display()));
     command.env("TIDELOCK_BINARY", root().join("target").join(build).join("tidelock"));
     // One commit gets one answer. `cargo test` and `cargo xtask fuzz` draw new cases.

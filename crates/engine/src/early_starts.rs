@@ -6,7 +6,7 @@
 //! host's *start window*, or sooner if a reply to it could arrive.
 //!
 //! The bet is checked exactly. If it holds, the host has had the same inputs as in any schedule. If not,
-//! the attempt ends with [`Error::StartedEarly`], and begins again with no bets. That is costly, so bets
+//! the attempt ends with [`Change::StartNoHostEarly.into()`], and begins again with no bets. That is costly, so bets
 //! are made only while starts are slow and nobody has sent to a host that had yet to start.
 //! See journal/early-starts.md.
 
@@ -22,7 +22,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::scheduler::{AtomicInstant, Scheduler, Turn};
 use crate::traps::wall_clock;
-use crate::{Error, Options};
+use crate::{Change, Error, Options};
 
 /// Runtimes load for about a second, and many programs first send at their first tick.
 const START_WINDOW: Span = Span::from_secs(2);
@@ -193,7 +193,7 @@ impl EarlyStarts {
     pub fn check_end(&self, end: Instant) -> Result<(), Error> {
         let is_lost =
             self.furthest.get() > end && self.hosts.iter().any(|start| start.reached.get() > end);
-        if is_lost { Err(Error::StartedEarly) } else { Ok(()) }
+        if is_lost { Err(Change::StartNoHostEarly.into()) } else { Ok(()) }
     }
 
     /// Returns what to report of an `error` that came when all hosts had got to `now`. If a bet was still
@@ -207,7 +207,7 @@ impl EarlyStarts {
             | Error::OverBudget(_)
                 if self.furthest.get() > now =>
             {
-                Error::StartedEarly
+                Change::StartNoHostEarly.into()
             }
             _ => error,
         }
@@ -218,7 +218,7 @@ impl Start {
     /// The router and the host's worker each store one of the two times first, so one of them sees both.
     fn check(&self) -> Result<(), Error> {
         if self.first_arrival.get() < self.reached.get() {
-            Err(Error::StartedEarly)
+            Err(Change::StartNoHostEarly.into())
         } else {
             Ok(())
         }

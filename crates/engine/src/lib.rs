@@ -3,6 +3,7 @@
 //! nothing that it decides can change what a host does.
 
 mod allowance;
+mod attempted;
 mod beats;
 mod binary;
 mod census;
@@ -17,6 +18,7 @@ mod interruption;
 pub mod machine;
 pub mod memory;
 mod meter;
+
 mod packet_log;
 mod parker;
 mod parking;
@@ -49,6 +51,7 @@ use tidelock_protocol::profile::{Activity, Cost};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
+pub use crate::attempted::{Attempted, Change};
 pub use crate::binary::Build;
 use crate::confirmation::Transcripts;
 use crate::cores::Cores;
@@ -73,7 +76,7 @@ pub struct Options {
     pub workers: usize,
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
-    /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
+    /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Change::StartNoHostEarly`].
     pub starts_early: bool,
     /// The run ends here if that is before its stop time. Until then no host can tell.
     pub until: Instant,
@@ -200,28 +203,11 @@ pub enum Error {
     /// The run needs more memory than its scenario allows.
     #[error("{0}")]
     OverBudget(String),
-    #[error("{0}")]
-    CannotPack(PackFailure),
-    #[error("its hosts wake so often that packing them costs less")]
-    BetterPacked(PackLimits),
     #[error("{0} hosts need real processes, which is more than the run was allowed")]
     NeedsProcesses(u64),
-    #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
-    NeedsMetering { host: String, from: Instant },
-    #[error(
-        "{host} lent a private page, or wrote to a file that it had mapped privately, so its stores had to be watched"
-    )]
-    NeedsFirstStores { host: String },
-    #[error("something happened before a host's start, which had been computed in advance")]
-    StartedEarly,
-    /// It has been removed, so the next attempt can't meet it.
-    #[error("its snapshot at {at} was of no use: {cause}")]
-    BadSnapshot { at: Instant, cause: String },
-    /// Snapshots take some memory, and a restored process shares no pages with its parent.
-    #[error("it had no result with its snapshots: {0}")]
-    BetterWithoutSnapshots(String),
-    #[error("it was only to go on until its last snapshot")]
-    Saved(SnapshotReport),
+    /// The attempt needs this change, and its caller can't begin again. [`run`] gives [`Attempted::Again`] instead.
+    #[error("{0}")]
+    Abandoned(Change),
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
     #[error("can't store the trace")]
@@ -251,6 +237,18 @@ const WATCH_PERIOD: Duration = Duration::from_millis(50);
 /// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
 /// reached, and may interrupt the run. No guest is left when this returns.
 pub fn run(
+    table: &[u8],
+    inputs: &Inputs,
+    storage: Storage<'_>,
+    observers: Observers<'_>,
+    options: Options,
+    packing: Option<Packing<'_>>,
+    watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
+) -> Result<Attempted<Summary>, Error> {
+    Attempted::of(attempt(table, inputs, storage, observers, options, packing, watch))
+}
+
+fn attempt(
     table: &[u8],
     inputs: &Inputs,
     Storage { sink, scratch_folder, snapshots }: Storage<'_>,
@@ -285,15 +283,8 @@ pub fn run(
     let doubt = |error| {
         let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
         match error {
-            Error::Interrupted
-            | Error::CannotPack(_)
-            | Error::NeedsMetering { .. }
-            | Error::NeedsFirstStores { .. }
-            | Error::StartedEarly
-            | Error::BadSnapshot { .. }
-            | Error::BetterWithoutSnapshots(_)
-            | Error::Saved(_) => error,
-            _ if doubts_errors && has_room() => Error::CannotPack(PackFailure::NoResult),
+            Error::Interrupted | Error::Abandoned(_) => error,
+            _ if doubts_errors && has_room() => Change::Unpack(PackFailure::NoResult).into(),
             _ => error,
         }
     };
@@ -352,7 +343,7 @@ pub fn run(
                 && let unpackable = { state.findings.lock().unpackable.clone() }
                 && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
             {
-                state.abort(Error::BetterPacked(limits));
+                state.abort(Change::Pack(limits).into());
             }
             snapshots.inspect(|snapshots| snapshots.give_sign_of_life());
             if watch(state.time()).is_break() {
@@ -390,19 +381,7 @@ pub fn run(
     let blame =
         |error| snapshots.into_iter().fold(error, |error, snapshots| snapshots.blame(error));
     let end = state.into_result().map_err(blame).map_err(doubt).inspect_err(|error| {
-        if observers.echo.is_some()
-            && !matches!(
-                error,
-                Error::CannotPack(_)
-                    | Error::BetterPacked(_)
-                    | Error::NeedsMetering { .. }
-                    | Error::NeedsFirstStores { .. }
-                    | Error::StartedEarly
-                    | Error::BadSnapshot { .. }
-                    | Error::BetterWithoutSnapshots(_)
-                    | Error::Saved(_)
-            )
-        {
+        if observers.echo.is_some() && !matches!(error, Error::Abandoned(_)) {
             show_last_output();
         }
     })?;

@@ -13,7 +13,7 @@ use tidelock_protocol::home::Home;
 use tidelock_protocol::mailbox::{Doorbell, Obstacle, Processes};
 use tidelock_protocol::world::{HostPlan, World};
 
-use crate::{Error, Options, machine};
+use crate::{Change, Error, Options, machine};
 
 /// A small program has some 35 mappings, and a real process may have only `vm.max_map_count`.
 const MAPPINGS_PER_PROCESS: u64 = 50;
@@ -172,7 +172,7 @@ impl<'a> Placement<'a> {
     pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Error {
         let pack_processes = self.pack_of(host).map_or(0, |pack| self.packs[pack].processes());
         let kind = kind_of(self.world, host);
-        Error::CannotPack(PackFailure::Host { kind, obstacle, pack_processes })
+        Change::Unpack(PackFailure::Host { kind, obstacle, pack_processes }).into()
     }
 
     pub fn packed_hosts(&self) -> usize {

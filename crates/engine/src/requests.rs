@@ -10,7 +10,7 @@ use tidelock_protocol::order::Request;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::shared_memory::SharedMemory;
-use crate::{Error, cores};
+use crate::{Change, Error, cores};
 
 /// False if the host, which is called `name`, asks for nothing. `program` gathers the parts of a
 /// program or an order that it sends.
@@ -55,10 +55,10 @@ pub fn serve(
         }
         TurnReport::NEEDS_METERING => {
             let from = Instant::from_nanos(mailbox.report.question);
-            return Err(Error::NeedsMetering { host: name.into(), from });
+            return Err(Change::Meter { host: name.into(), from }.into());
         }
         TurnReport::NEEDS_FIRST_STORES => {
-            return Err(Error::NeedsFirstStores { host: name.into() });
+            return Err(Change::WatchFirstStores { host: name.into() }.into());
         }
         TurnReport::NEEDS_DISK => shared.spill_file.serve(name, mailbox)?,
         TurnReport::NEEDS_MOVE => {

@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tidelock_engine::Error::Abandoned;
 use tidelock_engine::{
-    HostSnapshot, Listener, Observers, SingleHost, SnapshotCache, Snapshots, TurnEnd,
+    Change, HostSnapshot, Listener, Observers, SingleHost, SnapshotCache, Snapshots, TurnEnd,
 };
 use tidelock_inputs::{Calls, Inputs, Source};
 use tidelock_protocol::world::World;
@@ -235,7 +236,8 @@ impl<'a> Alone<'a> {
             options,
             None,
             watch,
-        )?;
+        )?
+        .require_done()?;
         let is_right = |host: HostId| match until {
             Instant::NEVER => {
                 lock(&hashers[host.index()]).digest() == manifest.hosts[host.index()].digest
@@ -294,7 +296,7 @@ impl<'a> Alone<'a> {
         };
         let (at, note) = (snapshot.at(), std::mem::take(&mut snapshot.note));
         match self.start_at(Some(snapshot), inputs, options) {
-            Err(Error::Engine(tidelock_engine::Error::BadSnapshot { .. })) => Ok(None),
+            Err(Error::Engine(Abandoned(Change::AvoidSnapshot { .. }))) => Ok(None),
             started => Ok(Some((started?, at, note))),
         }
     }

@@ -20,6 +20,7 @@ use crate::checks::unread::make_whole;
 use crate::controls::{Control, SoundDisk};
 use crate::costs::{Stopwatch, costs_of, stats_of};
 use crate::packing::Packer;
+use crate::plan::Plan;
 use crate::simulator::{Simulated, Simulator};
 use crate::snapshots::Planner;
 use crate::{
@@ -207,11 +208,14 @@ impl<'a> Attempt<'a> {
                 keeps_interrupted: self.interruption.is_some(),
                 ..for_engine
             },
-            packer,
-            planner: Planner::new(self.snapshots.clone(), for_engine, self.resolved.world()),
+            plan: Plan {
+                packer,
+                snapshots: Planner::new(self.snapshots.clone(), for_engine, self.resolved.world()),
+                ..Plan::plain(&mut warm_state.hints)
+            },
             on_guests_gone: self.on_guests_gone,
             part: self.part,
-            warm_state,
+            pool: &mut warm_state.pool,
             watch,
             restarts: Vec::new(),
         }

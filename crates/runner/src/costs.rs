@@ -46,8 +46,12 @@ pub fn costs_of(
         ("workers", json!(simulator.options.workers)),
         ("packed_hosts", json!(summary.packed_hosts)),
     ];
-    let pays =
-        simulator.packer.as_ref().is_some_and(Packer::pays).then_some((PACKING_PAYS, json!(true)));
+    let pays = simulator
+        .plan
+        .packer
+        .as_ref()
+        .is_some_and(Packer::pays)
+        .then_some((PACKING_PAYS, json!(true)));
     let slow_paths = std::iter::zip(Cost::NAMES, summary.costs.map(|count| json!(count)));
     costs
         .into_iter()

@@ -9,6 +9,7 @@ use tidelock_inputs::{Covered, Inputs, Pool};
 use tidelock_protocol::Instant;
 use tidelock_trace::{Detail, Digest};
 
+use crate::plan::Plan;
 use crate::simulator::Simulator;
 use crate::warm_state::patch_cache;
 use crate::{Attempt, Options, Result, WarmState, check_processor};
@@ -42,11 +43,10 @@ impl CoverageRunner {
             out: &scratch.join("run"),
             inputs,
             options: tidelock_engine::Options { notes_coverage: true, ..options },
-            packer: None,
+            plan: Plan::plain(&mut self.warm_state.hints),
             on_guests_gone: None,
             part: attempt.part,
-            planner: None,
-            warm_state: &mut self.warm_state,
+            pool: &mut self.warm_state.pool,
             watch: &|at| watch.borrow_mut()(at),
             restarts: Vec::new(),
         };

@@ -28,6 +28,7 @@ mod old_address;
 mod options;
 mod packing;
 mod passages;
+mod plan;
 mod profile;
 mod readiness;
 mod recipe;

@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use tidelock_engine::Error::{BadSnapshot, Interrupted};
+use tidelock_engine::Error::Interrupted;
+use tidelock_engine::{Attempted, Change};
 use tidelock_engine::{Observers, Snapshots, Storage, stop_delay};
 use tidelock_inputs::Calls;
 use tidelock_protocol::counted::Execution;
@@ -107,9 +108,9 @@ impl<'a> Shell<'a> {
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<ShellEnd> {
         loop {
-            match self.attempt(user, options, watch) {
-                Err(Error::Engine(BadSnapshot { .. })) => {}
-                end => return end,
+            match self.attempt(user, options, watch)? {
+                Attempted::Again(Change::AvoidSnapshot { .. }) => {}
+                outcome => return Ok(outcome.require_done()?),
             }
         }
     }
@@ -119,7 +120,7 @@ impl<'a> Shell<'a> {
         user: &dyn User,
         options: Options,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
-    ) -> Result<ShellEnd> {
+    ) -> Result<Attempted<ShellEnd>> {
         let (original, world) = (self.original, self.world());
         let inputs = WarmState::default().inputs(original.source.clone(), Calls::Direct)?.lenient();
         let options = tidelock_engine::Options {
@@ -148,11 +149,17 @@ impl<'a> Shell<'a> {
         let observers = Observers { shell, ..Observers::default() };
         let ran =
             tidelock_engine::run(&self.table, &inputs, storage, observers, options, None, watch);
-        let is_checked = session.hosts_in_past.load(SeqCst) == 0 || ran.is_ok();
+        let is_checked =
+            session.hosts_in_past.load(SeqCst) == 0 || matches!(ran, Ok(Attempted::Done(_)));
         match (session.difference.into_inner(), session.end.into_inner()) {
             (Some(difference), _) => Err(difference.into()),
-            (None, Some(end)) if is_checked => Ok(end),
-            _ => Err(Error::BadShell(format!("the hosts have stopped before {}", ran?.end))),
+            (None, Some(end)) if is_checked => Ok(Attempted::Done(end)),
+            _ => match ran? {
+                Attempted::Done(summary) => {
+                    Err(Error::BadShell(format!("the hosts have stopped before {}", summary.end)))
+                }
+                Attempted::Again(change) => Ok(Attempted::Again(change)),
+            },
         }
     }
 

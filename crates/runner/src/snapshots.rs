@@ -131,13 +131,9 @@ impl Planner {
         self.wanted.save_at.iter().copied().max()
     }
 
-    /// The engine has ended an attempt at its last snapshot. Returns whether another is to follow.
-    pub fn goes_on_after_saving(&mut self) -> bool {
-        let goes_on = matches!(self.purpose, Purpose::Disturbance { .. });
-        if goes_on {
-            self.restores_until = self.wanted.save_at.remove(0);
-        }
-        goes_on
+    /// The engine has ended an attempt at the next snapshot, where the following attempt is to begin.
+    pub fn go_on_after_saving(&mut self) {
+        self.restores_until = self.wanted.save_at.remove(0);
     }
 }
 

@@ -15,7 +15,7 @@ const MAX_UNUSED_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub struct WarmState {
-    pool: Option<(Calls, Arc<Pool>)>,
+    pub(crate) pool: KeptPool,
     file_for_symbols: Option<File>,
     pub(crate) hints: Hints,
 }
@@ -27,7 +27,7 @@ impl WarmState {
     }
 
     pub(crate) fn inputs(&mut self, source: Source, calls: Calls) -> Result<Inputs> {
-        let kept = self.pool.take().filter(|(kept_calls, pool)| {
+        let kept = self.pool.0.take().filter(|(kept_calls, pool)| {
             *kept_calls == calls && pool.unused_bytes() <= MAX_UNUSED_BYTES
         });
         let pool = match (kept, self.file_for_symbols.take()) {
@@ -35,13 +35,20 @@ impl WarmState {
             (Some((_, pool)), None) => pool,
             (None, None) => Pool::new(calls, patch_cache())?,
         };
-        self.pool = Some((calls, pool.clone()));
+        self.pool.0 = Some((calls, pool.clone()));
         Ok(Inputs::new(source, pool))
     }
+}
 
+#[derive(Default)]
+pub(crate) struct KeptPool(Option<(Calls, Arc<Pool>)>);
+
+impl KeptPool {
     /// Restoring a snapshot may have given `inputs` another pool, which the next run will likely need too.
-    pub(crate) fn keep_pool_of(&mut self, inputs: &Inputs) {
-        self.pool.iter_mut().for_each(|(_, pool)| *pool = inputs.pool());
+    pub fn keep_that_of(&mut self, inputs: &Inputs) {
+        if let Some((_, pool)) = &mut self.0 {
+            *pool = inputs.pool();
+        }
     }
 }
 

@@ -39,7 +39,7 @@ use self::pages::{PageReader, PageWriter};
 pub use self::run::{RunSnapshots, SnapshotReport};
 use crate::parking::PageStore;
 use crate::shared_memory::SharedMemory;
-use crate::{Error, Options, guests};
+use crate::{Change, Error, Options, guests};
 
 /// Leave for a run to begin at a snapshot, and to save others.
 #[derive(Clone, Copy)]
@@ -57,7 +57,7 @@ pub struct Snapshots<'a> {
     pub saves_at_any_cost: bool,
     /// Whether to wait for another process that is on its way to the same last snapshot.
     pub waits_for_others: bool,
-    /// Whether the run ends with [`Error::Saved`] at the last of those times.
+    /// Whether the run ends with [`Change::RestoreSaved`] at the last of those times.
     pub ends_after_saving: bool,
 }
 
@@ -141,11 +141,12 @@ impl Found {
 
     /// Returns what to report of an `error` that came while this was being restored, and sees that it can't come again.
     fn blame(&self, error: Error, cache: &SnapshotCache) -> Error {
-        if matches!(error, Error::Interrupted | Error::Trace(_) | Error::BetterPacked(_)) {
+        if matches!(error, Error::Interrupted | Error::Trace(_) | Error::Abandoned(Change::Pack(_)))
+        {
             return error;
         }
         cache.remove(self.name);
-        Error::BadSnapshot { at: self.name.at, cause: error.to_string() }
+        Change::AvoidSnapshot { at: self.name.at, cause: error.to_string() }.into()
     }
 }
 

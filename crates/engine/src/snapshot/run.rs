@@ -28,7 +28,7 @@ use crate::router::Router;
 use crate::run_state::RunState;
 use crate::shared_memory::SharedMemory;
 use crate::traps::wall_clock;
-use crate::{Error, Options, Packing, WATCH_PERIOD, machine};
+use crate::{Change, Error, Options, Packing, WATCH_PERIOD, machine};
 
 /// About what it costs to save a run and to restore it once. See journal/snapshots.md.
 const COST_OF_A_PROCESS: Duration = Duration::from_micros(1500);
@@ -208,11 +208,11 @@ impl<'a> RunSnapshots<'a> {
     pub fn blame(&self, error: Error) -> Error {
         match (error, &*self.found.read()) {
             (Error::Machine(cause) | Error::OverBudget(cause), _) if self.is_in_use => {
-                Error::BetterWithoutSnapshots(cause)
+                Change::UseNoSnapshots { cause }.into()
             }
             (error, Some(found)) => found.blame(error, self.wanted.cache),
             (Error::Guest(cause) | Error::GuestLost(cause), None) if self.doubts_guests => {
-                Error::BetterWithoutSnapshots(cause)
+                Change::UseNoSnapshots { cause }.into()
             }
             (error, None) => error,
         }
@@ -436,7 +436,7 @@ impl<'a> RunSnapshots<'a> {
             && self.wanted.ends_after_saving
             && progress.report.saved_at.last() == Some(&at)
         {
-            true => state.abort(Error::Saved(progress.report.clone())),
+            true => state.abort(Change::RestoreSaved.into()),
             false => state.go_on_until(progress.next_pause()),
         }
     }

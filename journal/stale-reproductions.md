@@ -18,7 +18,7 @@ Two had none, and got one. The tests are in `tests/tests` unless a path is given
 | [rerun-waits-forever](bugs/rerun-waits-forever.md) | `a_rerun_that_looks_at_a_new_path_is_nondeterministic` in `crates/sweep/src/tests/waits.rs` |
 | [reset-forgets-deaths](bugs/reset-forgets-deaths.md) | `a_seed_that_takes_the_keeper_down_with_each_worker_is_set_aside` in `workers/blame.rs` |
 | [skewed-waits](bugs/skewed-waits.md) | `a_wait_that_is_dated_in_the_future_hides_no_other` in `crates/sweep/src/tests/waits.rs` |
-| [stalled-keep-permits](bugs/stalled-keep-permits.md) | `a_machines_extra_workers_get_jobs_only_while_a_processor_is_idle` in `crates/sweep/src/dispatch/tests/mod.rs` |
+| [stalled-keep-permits](bugs/stalled-keep-permits.md) | `a_machines_extra_workers_get_jobs_only_while_a_processor_is_idle` in `crates/sweep/src/tests/dispatch/mod.rs` |
 | [branch-not-repaired](bugs/branch-not-repaired.md) | `a_branch_and_an_input_that_only_it_has_read_are_repaired` in `stores.rs` |
 | [copy-verified-unread](bugs/copy-verified-unread.md) | `a_copy_of_hard_links_is_a_store_of_its_own` in `stores.rs`. Workers no longer take part in `verify` |
 | [finished-before-synced](bugs/finished-before-synced.md) | `nothing_is_reported_before_it_is_synced` in `stores.rs` |

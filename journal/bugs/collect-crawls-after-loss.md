@@ -4,7 +4,7 @@
 
 **Cause.** For each lost copy it unpacked and verified every run of the blob, one after another, though a whole copy of that very blob was there.
 
-**Fix.** Such a copy settles it. Otherwise each run is verified once, and eight blobs are looked at together, of which [only one is unpacked](collect-needs-eightfold-room.md) (`sweep/src/collect.rs`). The same store then took 13 s.
+**Fix.** Such a copy settles it. Otherwise each run is verified once, and eight blobs are looked at together, of which [only one is unpacked](collect-needs-eightfold-room.md) (`store/src/collect.rs`). The same store then took 13 s.
 
 **Test.** `collect_unpacks_no_run_to_free_a_lost_copy_that_has_been_replaced` in `tests/tests/workers/recovery.rs`.
 

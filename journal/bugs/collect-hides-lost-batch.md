@@ -6,7 +6,7 @@
 
 **Cause.** Such a batch [is noted under its first seed](batch-half-repaired.md), and `collect` looked only at that.
 
-**Fix** (`sweep/src/collect.rs`). It stays until every requested seed that its key spans has a result.
+**Fix** (`store/src/collect.rs`). It stays until every requested seed that its key spans has a result.
 That first fix missed hunts, which request no seeds, as another tester found. Of a hunt's batch every seed of the span counts, also for `sweep --verify`.
 
 **Test.** `a_damaged_batch_is_not_collected_for_its_first_seed_alone` in `tests/tests/stores.rs`, and `a_damaged_batch_of_seeds_that_nobody_requested_waits_for_all_of_them` in `sweep/src/tests/batches.rs`.

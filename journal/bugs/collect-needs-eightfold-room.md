@@ -4,7 +4,7 @@
 
 **Cause.** Runs of small blobs were unpacked eight at a time, though a small blob may hold a large run.
 
-**Fix.** One run is unpacked at a time (`sweep/src/collect.rs`).
+**Fix.** One run is unpacked at a time (`store/src/collect.rs`).
 
 **Test.** `collect_needs_room_for_only_one_run` in `tests/tests/damage.rs`.
 

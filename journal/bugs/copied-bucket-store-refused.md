@@ -4,7 +4,7 @@
 
 **Cause.** Any [recorded spelling](encoded-prefixes-collide.md) but the given one was refused.
 
-**Fix.** Only one that leads to the same objects is (`sweep/src/store/spelling.rs`). So a rotten record bars nothing either.
+**Fix.** Only one that leads to the same objects is (`store/src/store/spelling.rs`). So a rotten record bars nothing either.
 
 **Test.** `a_store_that_has_recorded_its_prefix_opens_where_it_is_copied` in `tests/tests/buckets.rs`.
 

@@ -10,7 +10,7 @@ to the same placement group the link is mended. The input then ends after its he
 **What was tried.** Heads were raised to 64 MiB, near the most that an OSD takes in one write. That left large inputs. Ceph has no option that keeps a gateway
 from cleaning up, and no right that allows writing but not deleting.
 
-**Fix, for sweeps** (`crates/sweep/src/store/pieces.rs`). An input, layer, definition or record of over 32 MiB is stored in pieces of that size, and then its key lists their hashes. A piece begins with that key and its
+**Fix, for sweeps** (`crates/store/src/store/pieces.rs`). An input, layer, definition or record of over 32 MiB is stored in pieces of that size, and then its key lists their hashes. A piece begins with that key and its
 own number, so a forged list can't count any bytes twice. A part of a run now ends at 32 MiB too, where a huge manifest could make it larger. Objects that were stored whole are read as before.
 
 **Test.** `crates/sweep/src/tests/pieces.rs`, and `one_huge_write_makes_several_parts` in `traces.rs`. The case above was run again, with the cut at the write of a piece, and nothing was lost.

@@ -8,6 +8,6 @@
 
 **Fix.** A postponement of unknown age is lifted by any worker that hasn't tried the seed.
 
-**Test.** `a_worker_that_comes_during_an_election_gets_the_postponed_runs` in `crates/sweep/src/dispatch/tests/recovery.rs`.
+**Test.** `a_worker_that_comes_during_an_election_gets_the_postponed_runs` in `crates/sweep/src/tests/dispatch/recovery.rs`.
 
 **Cost.** In a fleet of over 16 unfit workers, such a seed is tried again after each election.

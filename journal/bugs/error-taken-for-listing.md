@@ -6,7 +6,7 @@
 
 **Fix.** A copy that isn't listed is asked for by name. So is the journal's object after the last that is listed.
 
-**Test.** `a_listing_that_ends_early_loses_neither_facts_nor_copies` in `crates/sweep/src/store/bucket/tests.rs`.
+**Test.** `a_listing_that_ends_early_loses_neither_facts_nor_copies` in `crates/store/src/store/bucket/tests.rs`.
 
 **Cost.** One more request for each listing of a journal, and one for each missing copy.
 

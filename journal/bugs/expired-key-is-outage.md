@@ -6,7 +6,7 @@
 
 **Fix.** S3's codes for a refused key count with any status.
 
-**Test.** `a_refused_key_is_known_by_its_code` in `crates/sweep/src/store/bucket/endpoint.rs`.
+**Test.** `a_refused_key_is_known_by_its_code` in `crates/store/src/store/bucket/endpoint.rs`.
 
 **Cost.** None.
 

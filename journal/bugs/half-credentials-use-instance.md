@@ -6,7 +6,7 @@
 
 **Fix.** The metadata service counts only if no other source is begun.
 
-**Test.** `a_store_with_no_whole_credentials_is_refused` in `sweep/src/store/bucket/address.rs`, which tests the choice and sends nothing.
+**Test.** `a_store_with_no_whole_credentials_is_refused` in `store/src/store/bucket/address.rs`, which tests the choice and sends nothing.
 
 **Cost.** None.
 

@@ -22,7 +22,7 @@ A rate of deaths from the dispatcher's memory is lost at each election, and says
 **What is left.** Workers that are killed from outside only, and always, while they run one seed [leave the records](healthy-set-aside.md) of a seed that kills them. `tests/known_bugs/operator/healthy-seed-set-aside` does just that.
 To outlast its ten workers, a rule would have to let a seed that kills take more than ten. No answer is wrong: the seed is named, the sweep exits with 4, and `--retry` runs it again.
 
-**Test.** `sweep/src/blame/tests.rs`, and `a_seed_needs_no_machine_that_lives_longer_than_the_seed_takes` in `workers/blame.rs`.
+**Test.** `dispatch/src/blame/tests.rs`, and `a_seed_needs_no_machine_that_lives_longer_than_the_seed_takes` in `workers/blame.rs`.
 
 **Cost.** Each control takes two to six more runs' time, in which its worker is idle.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A source counts only with all its variables, and the refusal names them.
 
-**Test.** `a_store_with_no_whole_credentials_is_refused` in `crates/sweep/src/store/bucket/address.rs`, which sends no request.
+**Test.** `a_store_with_no_whole_credentials_is_refused` in `crates/store/src/store/bucket/address.rs`, which sends no request.
 
 **Cost.** None.
 

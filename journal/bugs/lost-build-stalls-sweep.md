@@ -4,7 +4,7 @@
 
 **Cause.** A submitter restored only the guests' files, and the status asked for a build only after expiry.
 
-**Fix.** When a worker misses an input, the submitter offers its binary again too. The status names a sweep whose standing order lacks its build (`sweep/src/census.rs`).
+**Fix.** When a worker misses an input, the submitter offers its binary again too. The status names a sweep whose standing order lacks its build (`store/src/census.rs`).
 
 **Test.** `a_build_that_the_keepers_have_lost_is_missed_and_uploaded_again` in `tests/tests/workers/recovery.rs`.
 

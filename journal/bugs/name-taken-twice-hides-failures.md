@@ -4,7 +4,7 @@
 
 **Cause.** Of the sweeps that had asked for a name and placed an order, the first in the ledger had it. Only in one unbroken ledger is there just one.
 
-**Fix** (`sweep/src/identity.rs`). Several with orders split the name. Every command then exits with 1 and lists them as `NAME@ID`, which any command takes.
+**Fix** (`store/src/identity.rs`). Several with orders split the name. Every command then exits with 1 and lists them as `NAME@ID`, which any command takes.
 
 **Test.** `a_name_that_was_given_twice_is_split_and_each_sweep_can_still_be_reached` in `tests/tests/workers/rollbacks.rs`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Two that differ are refused. To prefer ours would have made existing stores seem empty.
 
-**Test.** `two_variables_that_name_different_servers_are_refused` in `crates/sweep/src/store/bucket/address.rs`.
+**Test.** `two_variables_that_name_different_servers_are_refused` in `crates/store/src/store/bucket/address.rs`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** Such a prefix is refused. Other special characters are still stored percent-encoded, since existing stores and fleets' buckets would seem empty under a literal prefix. So `a b` and `a%20b` were [still one store](encoded-prefixes-collide.md).
 
-**Test.** `a_prefix_that_a_url_would_shorten_is_refused` in `crates/sweep/src/store/bucket/address.rs`.
+**Test.** `a_prefix_that_a_url_would_shorten_is_refused` in `crates/store/src/store/bucket/address.rs`.
 
 **Cost.** A store that was made as `build#41` must be named `build`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only a fact or a whole blob could name the sweep.
 
-**Fix.** So can the scenario, if the store has its definition. Otherwise the command says to use another store (`sweep/src/adopt.rs`).
+**Fix.** So can the scenario, if the store has its definition. Otherwise the command says to use another store (`store/src/adopt.rs`).
 
 **Test.** `a_store_with_no_journal_and_no_whole_trace_is_repaired_by_its_own_scenario` in `tests/tests/damage.rs`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Those commands listed traces and read none, since reading all of a large store takes hours.
 
-**Fix.** In a folder or a bucket they read the traces up to a budget, record what is rotten, and say how many are left unread (`sweep/src/scrub.rs`). The user's next command goes on from there.
+**Fix.** In a folder or a bucket they read the traces up to a budget, record what is rotten, and say how many are left unread (`store/src/scrub.rs`). The user's next command goes on from there.
 The place is one id in the user's state. A time for each copy was weighed, but copies are read in rotation, so the id and the start of the last pass say as much. A budget of time would have let the machine's load decide what is found.
 
 A byte can still rot after it was read, and a large store needs several commands for one pass. No design closes that window. A fleet has two copies and its own audit, so its commands still read nothing.

@@ -4,9 +4,9 @@
 
 **Cause.** The dispatcher had read the result before, and so handed out no job for it.
 
-**Fix.** It reads a sweep afresh when one of its facts is given up (`sweep/src/dispatch/office.rs`).
+**Fix.** It reads a sweep afresh when one of its facts is given up (`dispatch/src/office.rs`).
 
-**Test.** `a_large_result_that_has_rotted_and_been_given_up_is_made_again` in `crates/sweep/src/dispatch/tests/recovery.rs`.
+**Test.** `a_large_result_that_has_rotted_and_been_given_up_is_made_again` in `crates/sweep/src/tests/dispatch/recovery.rs`.
 
 **Cost.** None known.
 

@@ -4,7 +4,7 @@
 
 **Cause.** `object_store` reports a 409 as "already exists", though nothing was written. A listing was one request to our retry loop. And no status but 501 was final.
 
-**Fix** (`sweep/src/store/bucket`). A 409 is tried again. A listing goes on after the last key that it got, with its patience renewed. A 401, a 403 and `NoSuchBucket` end the command with status 2, except for `RequestTimeTooSkewed`.
+**Fix** (`store/src/store/bucket`). A 409 is tried again. A listing goes on after the last key that it got, with its patience renewed. A 401, a 403 and `NoSuchBucket` end the command with status 2, except for `RequestTimeTooSkewed`.
 
 **Test.** `tests/tests/buckets.rs`, against a bucket of our own in `tests/src/bucket.rs`. Amazon's S3 has never been tried.
 

@@ -4,9 +4,9 @@
 
 **Cause.** [The rule for a busy fleet](busy-fleet-never-races.md) went by sweep, so his timely jobs hid that hers were all overdue.
 
-**Fix.** It goes by order. An order is held up if all the jobs that have its runs are overdue, whichever order they were given for (`sweep/src/dispatch/race.rs`).
+**Fix.** It goes by order. An order is held up if all the jobs that have its runs are overdue, whichever order they were given for (`dispatch/src/race.rs`).
 
-**Test.** `nor_does_an_order_wait_for_another_of_its_own_sweep` in `sweep/src/dispatch/tests/recovery.rs`.
+**Test.** `nor_does_an_order_wait_for_another_of_its_own_sweep` in `sweep/src/tests/dispatch/recovery.rs`.
 
 **Cost.** A store whose runs are merely long may take a racer for each order, where it took one in all.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The census of inputs left out builds, and large facts too.
 
-**Fix.** It counts both (`sweep/src/census.rs`). As for `verify`, a sweep with expired runs needs any one of its builds.
+**Fix.** It counts both (`store/src/census.rs`). As for `verify`, a sweep with expired runs needs any one of its builds.
 
 **Test.** `a_sweep_needs_its_build_once_runs_have_expired` in `tests/tests/keepers/inputs.rs`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** That is also how a list is written, and only a group that begins with 0 [was refused](thousands-comma-sweeps-three.md).
 
-**Fix.** A list that can also be read as one range with commas for thousands is refused, with a spelling for each meaning (`sweep/src/seeds.rs`). Tidelock prints no such list. `100,200` stays a list, since it has no range.
+**Fix.** A list that can also be read as one range with commas for thousands is refused, with a spelling for each meaning (`store/src/seeds.rs`). Tidelock prints no such list. `100,200` stays a list, since it has no range.
 
 **Test.** `a_list_that_is_also_a_range_of_thousands_is_neither_read_nor_printed`.
 

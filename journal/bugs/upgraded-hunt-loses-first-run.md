@@ -4,9 +4,9 @@
 
 **Cause.** The dispatcher repairs [only what an owner has asked for](worker-orders-runs.md), and no order of 0.1.0 names a hunt's first run.
 
-**Fix.** It also counts the runs that the sweep's layers name, which only an owner can commit (`sweep/src/dispatch/office.rs`).
+**Fix.** It also counts the runs that the sweep's layers name, which only an owner can commit (`dispatch/src/office.rs`).
 
-**Test.** `a_lost_run_that_only_a_layer_names_is_made_again` in `crates/sweep/src/dispatch/tests/recovery.rs`.
+**Test.** `a_lost_run_that_only_a_layer_names_is_made_again` in `crates/sweep/src/tests/dispatch/recovery.rs`.
 
 **Cost.** A sweep's layers are read each time that it wakes. Not measured.
 

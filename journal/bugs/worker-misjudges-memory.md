@@ -4,9 +4,9 @@
 
 **Cause.** The dispatcher kept only the mean.
 
-**Fix.** It tells each worker the largest run so far, or all of that worker's memory if that is less (`sweep/src/dispatch/size.rs`). The mean still decides which workers are too small, so that one large run keeps none from the others. Nothing can foretell the first run that is larger than all before it.
+**Fix.** It tells each worker the largest run so far, or all of that worker's memory if that is less (`dispatch/src/size.rs`). The mean still decides which workers are too small, so that one large run keeps none from the others. Nothing can foretell the first run that is larger than all before it.
 
-**Test.** `a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has` in `crates/sweep/src/dispatch/tests/recovery.rs`.
+**Test.** `a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has` in `crates/sweep/src/tests/dispatch/recovery.rs`.
 
 **Cost.** Where memory is the limit, one large run lowers how many all workers make at once. Not measured.
 

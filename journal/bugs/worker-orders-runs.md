@@ -6,7 +6,7 @@
 
 **Fix.** It does so only for a run that some order has named. A hunt's order now names its first run too, which the submitter makes itself.
 
-**Test.** `a_lost_run_is_made_again_only_if_somebody_has_asked_for_it` in `crates/sweep/src/dispatch/tests/mod.rs`.
+**Test.** `a_lost_run_is_made_again_only_if_somebody_has_asked_for_it` in `crates/sweep/src/tests/dispatch/mod.rs`.
 
 **Cost.** It left out [the first run of an earlier build's hunt](upgraded-hunt-loses-first-run.md). A forged result is still listed, as lost.
 

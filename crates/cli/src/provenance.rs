@@ -139,7 +139,7 @@ pub fn copied(manifest: &Manifest) -> Option<CopiedInputs> {
     }
     let copied = block_on(async {
         let sweep = Sweep::open(&store.open().await?).await?;
-        Ok(sweep.copy_inputs(&default_cache()?).await?)
+        Ok(tidelock_sweep::copy_inputs(&sweep, &default_cache()?).await?)
     });
     let copied = copied.ok();
     write(COPIED, manifest, &serde_json::to_string(&copied).ok()?);

@@ -8,6 +8,7 @@
 mod accounts;
 mod archive;
 mod bundle;
+pub mod cache;
 mod cache_folder;
 mod coverage;
 mod error;

@@ -6,7 +6,6 @@ mod alone;
 mod arrivals;
 mod attempt;
 mod bundle;
-mod cache;
 mod cause;
 mod checks;
 mod claims;
@@ -48,7 +47,6 @@ use std::sync::LazyLock;
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::attempt::{Attempt, Finished};
 pub use crate::bundle::Bundled;
-pub use crate::cache::{make_hidden_folder, user_cache, work_cache};
 pub use crate::checks::assertions::assertion_of;
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
@@ -72,6 +70,8 @@ pub use crate::strikes::strikes_of;
 pub use crate::struck::{faults_of_link, first_strikes};
 pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
+use tidelock_inputs::cache;
+pub use tidelock_inputs::cache::{make_hidden_folder, user_cache, work_cache};
 
 /// Runs of different versions need not agree.
 pub fn version() -> &'static str {

@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
 use tidelock_protocol::record::{Event, Record, Stream};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::chaos::words_of;
 use tidelock_protocol::{HostId, Instant};
+pub use tidelock_trace::Moment;
 use tidelock_trace::{Cursor, Draft, Lines, Manifest, Run};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,15 +20,6 @@ pub const MAX_MOMENTS: usize = 96;
 /// Output with random words in it has no end of kinds. Those beyond this many are passed over.
 const MAX_KINDS: usize = 1 << 16;
 const ATTACHMENT: &str = "moments.json";
-
-/// The first time that a run printed a kind of line, or found an assertion true, or false.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moment {
-    /// A hash of the line's words, or of the assertion's message and result.
-    pub kind: u32,
-    pub at: Instant,
-    pub host: HostId,
-}
 
 /// Those after `since`, and before the run's first failure.
 pub fn moments_of(run: &Run, since: Instant) -> Result<Vec<Moment>> {

@@ -6,8 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
-use tidelock_inputs::{ContentFolder, Hash, Listing, Name};
+use tidelock_inputs::{ContentFolder, Hash, Listing};
 use tidelock_protocol::lower::Question;
 use tokio::sync::Mutex;
 
@@ -15,16 +14,9 @@ use crate::contents::{self, PARALLEL_FILES};
 use crate::layers::{Layer, Layers};
 use crate::location::CACHE;
 use crate::origin::{Origin, confirmed, refuse};
-use crate::{History, Result, RunName, Runner, Sweep, blocking};
+use crate::{CopiedInputs, History, InputRequest, Result, RunName, Runner, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
-
-/// A guest's question about a path, which the bundle could not answer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InputRequest {
-    pub question: Question,
-    pub path: Name,
-}
 
 pub(crate) struct Bundle {
     sweep: Sweep,
@@ -224,4 +216,10 @@ impl Runner {
         })
         .await
     }
+}
+
+/// The files of the sweep's bundle, copied into `cache`.
+pub async fn copy_inputs(sweep: &Sweep, cache: &Path) -> Result<CopiedInputs> {
+    let bundle = Bundle::open(sweep, &sweep.own_part_of(cache), false, None).await?;
+    Ok(CopiedInputs { listing: (*bundle.listing().await?).clone(), folder: bundle.cache })
 }

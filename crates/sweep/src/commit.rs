@@ -17,7 +17,8 @@ use crate::blob::{self, Archive, Opened};
 use crate::error::cannot;
 use crate::feed::lock;
 use crate::job::{Job, Task};
-use crate::origin::view_of;
+use crate::layers::view_of;
+use crate::simulator::of_run;
 use crate::{Result, RunName, RunResult, Runner, archive, blocking, traces, unix_time_ms};
 
 /// A job is stored once its runs are this large, and no larger run is packed in memory.
@@ -142,11 +143,11 @@ impl<'a> PendingCommit<'a> {
             return Ok(Vec::new());
         }
         if manifest.digest_only {
-            return Ok(attached_moments(manifest, &finished.out)?);
+            return attached_moments(manifest, &finished.out).map_err(of_run);
         }
         let (since, out) =
             (finished.task.run.own_since(&self.runner.sweep.definition), finished.out.clone());
-        Ok(blocking(move || moments_of(&Run::open(&out)?, since)).await?)
+        blocking(move || moments_of(&Run::open(&out)?, since)).await.map_err(of_run)
     }
 
     fn result(

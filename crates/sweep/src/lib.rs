@@ -8,112 +8,60 @@
 //!
 //! On one machine all of these are in one process, and the store is a folder.
 //!
-//! # The store's protocol
-//!
-//! Workers may die or stall at any moment, and the dispatcher may lose or repeat jobs. No lock or
-//! lease protects a result. The protocol rests instead on runs being deterministic, which makes
-//! running a seed twice harmless:
-//!
-//! 1. **A store is a ledger and shelves** (`tidelock_ledger`, `store/`). Facts are only ever added, and a
-//!    blob is written once and believed only by its hash. So any request can be repeated.
-//! 2. **An attempt commits by adding its facts last.** It stores the traces of its runs as one blob, and
-//!    only then commits their results (`commit.rs`). A worker that dies half way leaves only a blob that
-//!    the ledger doesn't know, which begins with its own results (`blob.rs`, `adopt.rs`).
-//! 3. **Readers decide the result.** All the facts of a run are its [`History`], which gives one
-//!    [`State`]. Results with equal digests are one. Unequal digests are never merged or chosen between:
-//!    the run has diverged. A result with no copy of its trace left is lost (`history.rs`, `watch.rs`).
-//! 4. **Jobs are only a hint.** The dispatcher compares the ledger with what was ordered, and hands out
-//!    what is missing. It keeps no state of its own, so it may die too, and another can take over.
-//! 5. **Only the ledger orders a deletion,** and only after better copies of the same runs have been read
-//!    (`collect.rs`). Nothing is concluded from age or absence, so that is safe at any time.
+//! This crate has the submitter and the worker. [`tidelock_store`] has the store and its protocol, and
+//! [`tidelock_dispatch`] the dispatcher.
 //!
 //! `docs/sweeps.md` is the user's guide.
 
 mod admission;
-mod adopt;
-mod archive;
-mod attempt;
-mod audit;
-mod backpressure;
-mod beginning;
 mod blame;
-mod blob;
-mod builds;
 mod bundle;
-mod census;
 mod choice;
-mod collect;
 mod commit;
-mod contents;
-mod definition;
-pub mod dispatch;
-mod error;
-mod examine;
-mod expiry;
-mod feed;
-mod history;
-mod identity;
-mod job;
-mod layers;
+mod forked;
 mod local;
-mod location;
-mod name;
+mod lost_views;
 mod origin;
 mod outset;
 mod packing;
-mod reach;
-mod receipt;
+mod proposal;
+mod remake;
 mod repair;
 mod runner;
 mod scratch;
-mod scrub;
-mod seeds;
 mod simulator;
-mod store;
 mod submitter;
-mod survey;
-mod sweep;
 #[cfg(test)]
 mod tests;
-mod traces;
-mod unfounded;
-mod watch;
 mod worker;
 mod workplace;
 
+use tidelock_dispatch::{self as dispatch, backpressure};
 use tidelock_ledger::blocking;
+use tidelock_store::{
+    archive, attempt, beginning, blob, builds, contents, error, feed, history, identity, job,
+    layers, location, reach, receipt, traces, unix_time_ms, watch,
+};
 
 pub use admission::{JobSlot, Parallelism};
-pub use attempt::RunResult;
-pub use audit::Audit;
-pub use backpressure::{Activity, Bottleneck};
-pub use builds::fetch_build;
-pub use bundle::InputRequest;
-pub use census::{InputCensus, InputCount};
+pub use bundle::copy_inputs;
 pub use choice::Choice;
-pub use collect::Collected;
-pub use definition::{Definition, Proposal};
-pub use error::{Error, Result};
-pub use expiry::ExpiredRun;
-pub use history::{History, State};
-pub use job::{Build, Job, MAX_LEASE, Order, OrderId, Policy, Terms, WorkerId};
-pub use layers::Layers;
-pub use name::RunName;
-pub use reach::Auditor;
-pub use receipt::receipts_folder;
+pub use proposal::Proposal;
+pub use repair::repair;
 pub use runner::{Runner, Setup};
-pub use seeds::Seeds;
 pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
-pub use store::Store;
-#[cfg(feature = "fleet")]
-pub use store::bucket_as_shelf;
 pub use submitter::{Guide, Inquiry, Settled, Submitter, Workers};
-pub use survey::Survey;
-pub use sweep::Sweep;
+pub use tidelock_dispatch::backpressure::{Activity, Bottleneck};
 pub use tidelock_engine::machine::cpu_of_family;
 pub use tidelock_runner::PackMode;
-pub use traces::CopiedInputs;
-pub use watch::Watch;
+#[cfg(feature = "fleet")]
+pub use tidelock_store::bucket_as_shelf;
+pub use tidelock_store::{
+    Audit, Auditor, Build, Collected, CopiedInputs, Definition, Error, ExpiredRun, History,
+    InputCensus, InputCount, InputRequest, Job, Layers, MAX_LEASE, Order, OrderId, Policy, Result,
+    RunName, RunResult, Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build,
+    receipts_folder,
+};
 pub use worker::{Executor, Line, Worker};
 pub use workplace::Workplace;
 
@@ -134,9 +82,4 @@ pub fn describe_metrics() {
     metrics::gauge!("tidelock_jobs").set(0);
     metrics::describe_histogram!("tidelock_run_seconds", "Time in the simulator, for each seed");
     metrics::describe_histogram!("tidelock_coordination_seconds", "All other time, for each job");
-}
-
-/// By this machine's clock, which other machines need not agree with.
-fn unix_time_ms() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

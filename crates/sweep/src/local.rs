@@ -22,7 +22,8 @@ impl Local {
     pub async fn serve(self: Arc<Self>) -> Error {
         let workplace = self.runner.workplace.clone();
         // The command has refused checkers that it may not run, and one run is always tried.
-        let profile = workplace.profile(Allowed::own_build(true), None);
+        let profile =
+            workplace.profile(Allowed::of_version(tidelock_runner::version(), true), None);
         let worker = Worker::new(workplace, profile, self.clone(), self.clone());
         tokio::select! {
             never = self.desk.run() => match never {},

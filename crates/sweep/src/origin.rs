@@ -23,6 +23,7 @@ use crate::choice::ALLOW_FILES;
 use crate::identity::USE_ANOTHER;
 use crate::job::{Job, Policy, Purpose};
 use crate::layers::Layers;
+use crate::layers::view_of;
 use crate::outset::Outset;
 use crate::runner::Done;
 use crate::{
@@ -49,11 +50,6 @@ struct Memory {
     views: BTreeSet<Hash>,
     /// The runs that have been made only to see what they read.
     runs: BTreeSet<RunName>,
-}
-
-/// Stands for all that the guests of one run have `seen`. Most runs share it with many others.
-pub(crate) fn view_of(seen: &Listing) -> Hash {
-    Hash::of(&serde_json::to_vec(seen).expect("it is plain data"))
 }
 
 impl Origin {

@@ -12,95 +12,84 @@ use crate::layers::Layers;
 use crate::origin::Origin;
 use crate::{Error, Result, Runner, Setup, Sweep, contents};
 
-impl Sweep {
-    /// Reads all that is stored. Adopts the blobs that the ledger lacks, tells it which copies are lost, and
-    /// repairs the inputs that are missing or damaged.
-    pub async fn repair(&self, setup: Setup<'_>) -> Result<()> {
-        self.definition.require_this_version()?;
-        self.check_copies().await?;
-        self.restore_layers().await?;
-        self.adopt_all().await?;
-        self.give_up_damaged_facts().await?;
-        let survey = self.watch().await?.into_survey();
-        if survey.has_expired_runs() {
-            self.keep_this_build().await?;
-        }
-        if let Some(rollback) = self.receipt().reset(&survey) {
-            warn!("{rollback}; they now count as never run");
-        }
-        let cache = setup.cache;
-        let runner = Runner::new(self, setup).await?;
-        let mut lost = BTreeSet::new();
-        for hash in Layers::read(self).await?.contents(self) {
-            if unless_damaged(contents::check(&self.store, hash).await)?.is_none() {
-                lost.insert(hash);
-            }
-        }
-        self.repair_from_cache(&mut lost, &runner.bundle.cache).await?;
-        if let Some(origin) = &runner.origin {
-            runner.repair_from_origin(&mut lost, origin).await?;
-        }
-        let Some(hash) = lost.first() else { return Ok(()) };
-        Err(Error::refused(
-            format!(
-                "the input {hash} is lost from {}, and {} has no copy",
-                self.store,
-                cache.display()
-            ),
-            format!(
-                "give the scenario too, on a machine that has the files that the sweep began with; and {ALLOW_FILES}"
-            ),
-        ))
+/// Reads all that is stored. Adopts the blobs that the ledger lacks, tells it which copies are lost, and
+/// repairs the inputs that are missing or damaged.
+pub async fn repair(sweep: &Sweep, setup: Setup<'_>) -> Result<()> {
+    sweep.definition.require_version(tidelock_runner::version())?;
+    sweep.check_copies().await?;
+    sweep.restore_layers().await?;
+    sweep.adopt_all().await?;
+    give_up_damaged_facts(sweep).await?;
+    let survey = sweep.watch().await?.into_survey();
+    if survey.has_expired_runs() {
+        sweep.keep_this_build().await?;
     }
+    if let Some(rollback) = sweep.receipt().reset(&survey) {
+        warn!("{rollback}; they now count as never run");
+    }
+    let cache = setup.cache;
+    let runner = Runner::new(sweep, setup).await?;
+    let mut lost = BTreeSet::new();
+    for hash in Layers::read(sweep).await?.contents(sweep) {
+        if unless_damaged(contents::check(&sweep.store, hash).await)?.is_none() {
+            lost.insert(hash);
+        }
+    }
+    repair_from_cache(sweep, &mut lost, &runner.bundle.cache).await?;
+    if let Some(origin) = &runner.origin {
+        runner.repair_from_origin(&mut lost, origin).await?;
+    }
+    let Some(hash) = lost.first() else { return Ok(()) };
+    Err(Error::refused(
+        format!(
+            "the input {hash} is lost from {}, and {} has no copy",
+            sweep.store,
+            cache.display()
+        ),
+        format!(
+            "give the scenario too, on a machine that has the files that the sweep began with; and {ALLOW_FILES}"
+        ),
+    ))
+}
 
-    /// Lets commands go on without the large facts that no blob has brought back.
-    async fn give_up_damaged_facts(&self) -> Result<()> {
-        let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
-        if layers.follower.damage().next().is_some() {
-            self.make_up_for_lost_layers(&[]).await?;
-            layers.refresh().await?;
-        }
-        let (watch, catalog) =
-            (self.watch_around_damage().await?, self.store.ledger.catalog().await?);
-        let damage =
-            layers.follower.damage().chain(watch.damage()).chain(catalog.damage_of(self.id));
-        let give_up = |damaged: DamagedFact| {
-            warn!("repairing the ledger, since {}", damaged.error());
-            Body::LargeGivenUp { input: damaged.input, topic: damaged.topic }
-        };
-        self.commit(damage.map(give_up).collect()).await
+/// Lets commands go on without the large facts that no blob has brought back.
+async fn give_up_damaged_facts(sweep: &Sweep) -> Result<()> {
+    let mut layers = Layers::read_with(sweep, OnDamage::GoOn).await?;
+    if layers.follower.damage().next().is_some() {
+        sweep.make_up_for_lost_layers(&[]).await?;
+        layers.refresh().await?;
     }
+    let (watch, catalog) =
+        (sweep.watch_around_damage().await?, sweep.store.ledger.catalog().await?);
+    let damage = layers.follower.damage().chain(watch.damage()).chain(catalog.damage_of(sweep.id));
+    let give_up = |damaged: DamagedFact| {
+        warn!("repairing the ledger, since {}", damaged.error());
+        Body::LargeGivenUp { input: damaged.input, topic: damaged.topic }
+    };
+    sweep.commit(damage.map(give_up).collect()).await
+}
 
-    /// Fails if one of the sweep's inputs is missing or damaged.
-    pub(crate) async fn check_inputs(&self) -> Result<()> {
-        for hash in Layers::read(self).await?.contents(self) {
-            contents::check(&self.store, hash).await?;
+async fn repair_from_cache(
+    sweep: &Sweep,
+    lost: &mut BTreeSet<Hash>,
+    cache: &ContentFolder,
+) -> Result<()> {
+    // The user's own cache has the files of other sweeps, which this store may not ask for.
+    if sweep.store.folder().is_some_and(|store| cache.place().starts_with(store)) {
+        for hash in lost.clone().into_iter().filter(|&hash| cache.contains(hash)) {
+            restore(sweep, lost, &cache.read(hash)?).await?;
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    async fn repair_from_cache(
-        &self,
-        lost: &mut BTreeSet<Hash>,
-        cache: &ContentFolder,
-    ) -> Result<()> {
-        // The user's own cache has the files of other sweeps, which this store may not ask for.
-        if self.store.folder().is_some_and(|store| cache.place().starts_with(store)) {
-            for hash in lost.clone().into_iter().filter(|&hash| cache.contains(hash)) {
-                self.restore(lost, &cache.read(hash)?).await?;
-            }
-        }
-        Ok(())
+async fn restore(sweep: &Sweep, lost: &mut BTreeSet<Hash>, bytes: &[u8]) -> Result<()> {
+    let hash = Hash::of(bytes);
+    if lost.remove(&hash) {
+        warn!("repairing the input {hash}");
+        contents::put(&sweep.store, bytes).await?;
     }
-
-    async fn restore(&self, lost: &mut BTreeSet<Hash>, bytes: &[u8]) -> Result<()> {
-        let hash = Hash::of(bytes);
-        if lost.remove(&hash) {
-            warn!("repairing the input {hash}");
-            contents::put(&self.store, bytes).await?;
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 impl Runner {
@@ -125,7 +114,7 @@ impl Runner {
         }
         for file in origin.side_files.iter() {
             self.bundle.cache.insert(file)?;
-            self.sweep.restore(lost, file).await?;
+            restore(&self.sweep, lost, file).await?;
         }
         self.restore_seen(lost, origin).await?;
         if !lost.is_empty() {
@@ -137,7 +126,7 @@ impl Runner {
     async fn restore_seen(&self, lost: &mut BTreeSet<Hash>, origin: &Origin) -> Result<()> {
         for (hash, path) in origin.seen().contents() {
             if lost.contains(&hash) {
-                self.sweep.restore(lost, &origin.source.read(path, hash)?).await?;
+                restore(&self.sweep, lost, &origin.source.read(path, hash)?).await?;
             }
         }
         Ok(())

@@ -20,12 +20,13 @@ use tracing::info;
 use crate::admission::{Admission, Allotment, JobSlot};
 use crate::attempt::{Event, FailedAttempt, new_attempt};
 use crate::backpressure::{Activity, JobCost};
-use crate::beginning::OwnBeginning;
+use crate::blame::MAX_TRIES;
 use crate::blame::{Made, Making};
 use crate::bundle::Bundle;
 use crate::commit::{FinishedRun, PendingCommit};
 use crate::dispatch::JOB_TIME;
 use crate::error::cannot;
+use crate::forked::OwnBeginning;
 use crate::job::{Job, Passes, Purpose, Task, WorkerId};
 use crate::origin::Origin;
 use crate::packing::Packing;
@@ -34,9 +35,6 @@ use crate::simulator::{Ending, Keep, Lack, Manner, RunSpec, Simulator, Width};
 use crate::workplace::Workplace;
 use crate::{Error, Proposal, Result, RunName, Sweep, blocking, choice, traces};
 
-/// A run is set aside after this many failed attempts, or once this many workers have lived through
-/// a control run and then died of it.
-pub(crate) const MAX_TRIES: usize = 3;
 /// So many failures in a row are blamed on a machine that is short of process ids, and not on the seed.
 const MAX_EXCUSES: u32 = 8;
 /// A job whose runs have taken this long is stored as it is, and the rest is handed out again.
@@ -88,7 +86,7 @@ pub(crate) struct Done {
 
 impl Runner {
     pub async fn new(sweep: &Sweep, setup: Setup<'_>) -> Result<Self> {
-        sweep.definition.require_this_version()?;
+        sweep.definition.require_version(tidelock_runner::version())?;
         let sweep = sweep.clone();
         let unwritable = cannot("write in", setup.cache);
         let cache = std::path::absolute(setup.cache).map_err(&unwritable)?;

@@ -10,6 +10,7 @@ pub mod headers;
 pub mod layout;
 mod lines;
 mod manifest;
+mod moment;
 mod read;
 mod settings;
 pub mod show;
@@ -24,6 +25,7 @@ pub use error::{Error, Result};
 pub use formats::FORMAT;
 pub use lines::{Lines, MAX_LINE_BYTES, Reading};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Tested, Verdict};
+pub use moment::Moment;
 pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Part, PastCheck, Run,
     Streams, blocks_before, bytes_read_and_ahead, stored_bytes,

@@ -32,7 +32,10 @@ impl Collect {
         let freed = self.address.with_sweep(async |sweep| {
             if let Some(age) = self.expire_after {
                 self.other_build.become_version_of(&sweep).await?;
-                note(format_args!("the traces of {} runs have expired", sweep.expire(age).await?));
+                note(format_args!(
+                    "the traces of {} runs have expired",
+                    sweep.expire(tidelock_runner::version(), age).await?
+                ));
             }
             Ok(sweep.collect().await?)
         })?;

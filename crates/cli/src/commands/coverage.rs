@@ -133,7 +133,7 @@ impl CoverageCommand {
     }
 
     async fn plan(&self, sweep: &Sweep) -> Result<Work> {
-        sweep.definition.require_this_version()?;
+        sweep.definition.require_version(tidelock_runner::version())?;
         let (survey, trouble) = sweep.survey().await?;
         trouble.map_or(Ok(()), Err)?;
         let runs = survey.values().filter_map(|history| {
@@ -147,8 +147,10 @@ impl CoverageCommand {
         let processors = self.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
         let room = (MAX_PROCESSES / sweep.definition.processes.max(1)).max(1) as usize;
         let shares = processors.min(room).min(runs.len());
-        let (definition, inputs) =
-            (Definition::clone(&sweep.definition), sweep.copy_inputs(&default_cache()?).await?);
+        let (definition, inputs) = (
+            Definition::clone(&sweep.definition),
+            tidelock_sweep::copy_inputs(&sweep, &default_cache()?).await?,
+        );
         Ok(Work { definition, inputs, runs, shares, workers: processors / shares })
     }
 }

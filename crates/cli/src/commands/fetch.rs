@@ -57,7 +57,8 @@ impl Fetch {
             provenance::note_fetched(&manifest, &self.address);
             if let Some(bundle) = &self.bundle {
                 let inputs = Recipe::inputs_of(&manifest)?;
-                let source = sweep.copy_inputs(&default_cache()?).await?.into_source();
+                let source =
+                    tidelock_sweep::copy_inputs(&sweep, &default_cache()?).await?.into_source();
                 let source = source.only_for(sweep.store.readers());
                 Bundled::write(bundle, &self.out, &manifest, &inputs, &source)?;
             }

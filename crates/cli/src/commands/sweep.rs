@@ -125,7 +125,7 @@ impl Sweep {
             return conclude(Exit::Passed, format_args!("{orders} orders withdrawn"));
         }
         if self.verify {
-            session.sweep.repair(session.setup()).await?;
+            tidelock_sweep::repair(&session.sweep, session.setup()).await?;
         }
         let mut submitter = self.attach(&session).await?;
         let mut progress = Progress::new(submitter.asked_runs(), self.stop_at_first_failure);

@@ -41,7 +41,8 @@ fn verify_store(address: &StoreAddress) -> Result<Exit> {
     log_warnings();
     let heeding = attendant::heed();
     let progress = |done, all| heeding.show(format!("verified {done} of {all} blobs"));
-    let audit = address.with_sweep(async |sweep| Ok(sweep.audit(&progress).await?));
+    let audit = address
+        .with_sweep(async |sweep| Ok(sweep.audit(tidelock_runner::version(), &progress).await?));
     let Audit { inputs, runs, packets, problems, other_build, outage, .. } = audit?;
     if !problems.is_empty() {
         return report_problems(&address.store, &problems);

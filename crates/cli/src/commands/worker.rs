@@ -1,9 +1,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use tidelock_dispatch::Allowed;
 use tidelock_fleet::{Client, Plan, Role, jobs};
 use tidelock_inputs::Hash;
-use tidelock_sweep::dispatch::Allowed;
 use tidelock_sweep::{WorkerId, Workplace};
 use tracing::info;
 
@@ -85,7 +85,10 @@ impl Worker {
     }
 
     fn options(&self) -> Result<jobs::WorkerOptions> {
-        let own_build = Allowed::own_build(self.worker_options.checkers.allow_checkers);
+        let own_build = Allowed::of_version(
+            tidelock_runner::version(),
+            self.worker_options.checkers.allow_checkers,
+        );
         let binaries = self.allow_build.iter().copied().collect();
         Ok(jobs::WorkerOptions {
             plan: self.fleet.clone(),

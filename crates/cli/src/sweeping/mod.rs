@@ -150,7 +150,13 @@ impl From<tidelock_sweep::Error> for Error {
                 "restore a later copy, or sweep those seeds again; `tidelock sweep --verify` accepts the store as it is",
             ),
             Sweep::Diverged(_) => Self::new(Exit::Failed, error),
-            Sweep::Runner(error) => error.into(),
+            Sweep::Input(error) => tidelock_runner::Error::from(error).into(),
+            Sweep::Scenario(error) => tidelock_runner::Error::from(error).into(),
+            Sweep::Trace(error) => tidelock_runner::Error::from(error).into(),
+            Sweep::Simulator(error) => match error.downcast::<tidelock_runner::Error>() {
+                Ok(error) => (*error).into(),
+                Err(error) => Self::new(Exit::NoResult, error),
+            },
             // What is only missing may lie on a node that has just gone away.
             Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(REPAIR_ADVICE),
             Sweep::Missing(_) => Self::new(Exit::NoResult, error).help(REPAIR_ADVICE),

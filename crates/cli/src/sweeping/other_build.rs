@@ -27,7 +27,9 @@ impl OtherBuild {
     /// Returns if this is the sweep's version. Otherwise that version takes over this process, with its arguments.
     pub async fn become_version_of(self, sweep: &Sweep) -> Result<()> {
         let folder = default_cache()?.join("builds");
-        let Some(program) = sweep.other_build(self.allow_build, &folder).await? else {
+        let Some(program) =
+            sweep.other_build(tidelock_runner::version(), self.allow_build, &folder).await?
+        else {
             return Ok(());
         };
         // Earlier versions lack that option, and `--allow-build` implies it.

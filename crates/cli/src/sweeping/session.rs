@@ -89,11 +89,11 @@ impl SessionOptions {
         let store =
             if proposal.is_some() { address.create().await? } else { address.open().await? };
         if repairs {
-            store.repair_journal(proposal).await?;
+            store.repair_journal(proposal.map(Proposal::definition)).await?;
         }
         let sweep = match proposal {
             Some(proposal) => {
-                Sweep::propose(&store, proposal).await.inspect(provenance::note_own_sweep)?
+                proposal.sweep_in(&store).await.inspect(provenance::note_own_sweep)?
             }
             None => Sweep::open(&store).await?,
         };

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Id, Result, Standing};
-use tidelock_sweep::Auditor;
+use tidelock_store::Auditor;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{BlobKey, Finding, Inventory, Reach};
@@ -92,7 +92,7 @@ pub async fn read_everything(keepers: &Client, demand: Id) -> Result<usize> {
 
 #[async_trait]
 impl Auditor for Client {
-    async fn unvouched_blobs(&self, sweep: Hash) -> tidelock_sweep::Result<Vec<Hash>> {
+    async fn unvouched_blobs(&self, sweep: Hash) -> tidelock_store::Result<Vec<Hash>> {
         Ok(self.call(UNVOUCHED, &sweep, 2 * VOUCHING_WAIT).await?)
     }
 }

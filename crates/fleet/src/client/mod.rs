@@ -118,7 +118,7 @@ impl Client {
             rollbacks: AtomicU64::new(0),
         };
         // A shelf is told no facts, and may offer none.
-        let all = tidelock_sweep::receipts_folder().filter(|_| plan.member.role != Role::Shelf);
+        let all = tidelock_store::receipts_folder().filter(|_| plan.member.role != Role::Shelf);
         let authority = plan.credentials.authority_hash()?;
         Ok(Self {
             shared: Arc::new(shared),

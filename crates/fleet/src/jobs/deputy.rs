@@ -8,8 +8,8 @@ use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use tidelock_dispatch::{Assignment, Report};
 use tidelock_ledger::{Hash, Ledger, Shelves};
-use tidelock_sweep::dispatch::{Assignment, Report};
 use tidelock_sweep::{Error, Executor, Result, fetch_build};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};

@@ -7,9 +7,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use tidelock_dispatch::{Answer, Call, Office, Overview, Standing};
 use tidelock_ledger::Hash;
-use tidelock_sweep::dispatch::{Answer, Call, Office, Overview, Standing};
-use tidelock_sweep::{InputCensus, OrderId, Terms};
+use tidelock_store::{InputCensus, OrderId, Terms};
 
 use super::{CALL, INCOMPLETE, OVERVIEW, SHORT_KEEPERS, STANDING};
 use crate::Role;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use metrics::counter;
+use tidelock_dispatch::{Answer, Call, Overview, Standing};
 use tidelock_ledger::{Error, Hash};
-use tidelock_sweep::dispatch::{Answer, Call, Overview, Standing};
 use tidelock_sweep::{Inquiry, Line, OrderId, Result, Terms};
 use tracing::warn;
 

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use tidelock_dispatch::{Allowed, Assignment, Obstacle, Report};
 use tidelock_ledger::{Hash, Ledger, Shelves};
-use tidelock_sweep::dispatch::{Allowed, Assignment, Obstacle, Report};
 use tidelock_sweep::{
     ChildProcess, Error, Executor, JobSlot, PackMode, Result, Runner, Setup, Store, Sweep, Worker,
     Workplace,

@@ -23,11 +23,14 @@ pub enum Lack {
 impl Lack {
     /// Returns `None` if the run may be to blame.
     pub(super) fn of(error: &Error) -> Option<Self> {
-        let Error::Runner(error) = error else { return None };
+        let error = match error {
+            Error::Input(error) => return Self::of_input(error),
+            Error::Trace(error) => return Self::of_trace(error),
+            Error::Simulator(error) => error.downcast_ref()?,
+            _ => return None,
+        };
         match error {
             Run::Engine(error) => Self::of_engine(error),
-            Run::Input(error) => Self::of_input(error),
-            Run::Trace(error) => Self::of_trace(error),
             // A checker that was killed, or took too long, may have been driven to that by the run.
             Run::Checker { cause, .. }
                 if matches!(cause.kind(), ErrorKind::Other | ErrorKind::TimedOut) =>

@@ -3,6 +3,7 @@
 mod child;
 mod lack;
 mod serve;
+mod snapshots;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -92,4 +93,13 @@ pub enum Ending {
     Failed(String),
     /// It failed for want of something that another machine may have.
     Unfit(Lack, String),
+}
+
+pub(crate) fn of_run(error: tidelock_runner::Error) -> crate::Error {
+    match error {
+        tidelock_runner::Error::Input(error) => error.into(),
+        tidelock_runner::Error::Scenario(error) => error.into(),
+        tidelock_runner::Error::Trace(error) => error.into(),
+        error => crate::Error::Simulator(error.into()),
+    }
 }

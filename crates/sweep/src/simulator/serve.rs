@@ -18,6 +18,8 @@ use tidelock_runner::{Attempt, Options, Pace, WarmState, own_cpu, source_of};
 use tidelock_scenario::{Branch, Scenario};
 use tidelock_trace::{Detail, Durability};
 
+use super::of_run;
+use super::snapshots::snapshots_of;
 use super::{Ending, Keep, Lack, Manner, RunSpec, Width};
 use crate::{Definition, Error, InputRequest, Result};
 
@@ -103,7 +105,7 @@ impl Server {
         let recorded = || Source::recorded(Listing::clone(&spec.listing), setting.contents.clone());
         let origin = setting.origin.iter().filter(|_| spec.sees_origin).cloned();
         let source = origin.fold(self.source.get_or_insert_with(recorded).clone(), Source::or);
-        let attempt = Attempt::new(&setting.scenario, spec.run.seed, source)?;
+        let attempt = Attempt::new(&setting.scenario, spec.run.seed, source).map_err(of_run)?;
         let Manner { pack_mode, keep, is_cold, gives_advice } = spec.manner;
         let options = Options {
             workers: Some(workers_for(spec.width, attempt.resolved().world().host_count())),
@@ -127,13 +129,15 @@ impl Server {
         let attempt =
             if spec.width.most() > 1 { attempt.on_guests_gone(&make_way) } else { attempt };
         let mut pace = gives_advice.then(|| Pace::of(&attempt));
-        let snapshots = spec.run.snapshots(&spec.definition).filter(|_| !is_cold);
+        let snapshots = snapshots_of(&spec.run, &spec.definition).filter(|_| !is_cold);
         let attempt = snapshots.into_iter().fold(attempt, Attempt::with_snapshots);
         let mut go_on = |at| {
             pace.iter_mut().for_each(|pace| pace.note(at));
             ControlFlow::Continue(())
         };
-        let run = attempt.run_warm(&mut self.warm_state, &spec.out, options, &mut go_on)?;
+        let run = attempt
+            .run_warm(&mut self.warm_state, &spec.out, options, &mut go_on)
+            .map_err(of_run)?;
         if let Some(advice) = pace.and_then(|pace| pace.advice(&setting.scenario, &run)) {
             _ = Message::Advice(advice).send();
         }
@@ -172,11 +176,13 @@ fn workers_for(width: Width, hosts: usize) -> usize {
 fn ending_of(result: Result<()>) -> Ending {
     match result {
         Ok(()) => Ending::Ran,
-        Err(Error::Runner(tidelock_runner::Error::Input(tidelock_inputs::Error::Unrecorded {
-            question,
-            path,
-        }))) => Ending::Unrecorded(InputRequest { question, path }),
-        Err(Error::Runner(tidelock_runner::Error::Engine(NeedsProcesses(count)))) => {
+        Err(Error::Input(tidelock_inputs::Error::Unrecorded { question, path })) => {
+            Ending::Unrecorded(InputRequest { question, path })
+        }
+        Err(Error::Simulator(error))
+            if let Some(&tidelock_runner::Error::Engine(NeedsProcesses(count))) =
+                error.downcast_ref() =>
+        {
             Ending::NeedsProcesses(count)
         }
         Err(error) => {

@@ -282,20 +282,6 @@ impl Submitter {
     }
 }
 
-impl Sweep {
-    /// Withdraws the standing orders that are `chosen`. Returns how many those were.
-    pub async fn withdraw(&self, is_chosen: impl Fn(&Order) -> bool) -> Result<usize> {
-        let catalog = self.store.ledger.catalog().await?;
-        let standing = catalog.standing().filter(|(sweep, _)| *sweep == self.id);
-        let chosen = standing.filter_map(|(_, order)| Order::of_fact(order)).filter(is_chosen);
-        let orders = Vec::from_iter(chosen.map(|order| order.id));
-        let count = orders.len();
-        self.commit(Vec::from_iter((count > 0).then_some(Body::Withdrawn { orders })))
-            .await
-            .map(|()| count)
-    }
-}
-
 /// Returns the hash by which workers of other versions can fetch it.
 async fn upload_this_program(sweep: &Sweep) -> Result<Hash> {
     let content = this_program().await?;

@@ -47,7 +47,9 @@ async fn damage_anywhere_in_a_blob_is_found_costs_only_reruns_and_is_collected()
         }
         std::fs::write(&path, bytes).unwrap();
 
-        assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
+        assert!(
+            !sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap().problems.is_empty()
+        );
         assert!(
             sweep.watch().await.unwrap().survey().values().map(|run| run.is_lost()).eq([true; 4])
         );
@@ -185,7 +187,10 @@ async fn a_copy_that_is_collected_during_an_audit_is_no_damage() {
             || assert_eq!(runtime().block_on(fixture.sweep.collect()).unwrap().objects, 8);
         std::thread::scope(|scope| _ = (done == 1).then(|| scope.spawn(collect)));
     };
-    assert_eq!(fixture.sweep.audit(&collect).await.unwrap().problems, Vec::<String>::new());
+    assert_eq!(
+        fixture.sweep.audit(tidelock_runner::version(), &collect).await.unwrap().problems,
+        Vec::<String>::new()
+    );
 }
 
 #[tokio::test]

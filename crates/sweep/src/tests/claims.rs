@@ -34,7 +34,7 @@ async fn another_sweeps_copy_is_neither_collected_nor_expired() {
     let claim = Blob { runs: decoy.runs[..1].into(), ..victim };
     sweep.commit(vec![Body::Blob(claim), Body::Copy(victims_copy)]).await.unwrap();
     assert_eq!(sweep.collect().await.unwrap(), Collected::default());
-    sweep.expire(Duration::ZERO).await.unwrap();
+    sweep.expire(tidelock_runner::version(), Duration::ZERO).await.unwrap();
     let watch = sweep.watch().await.unwrap();
     assert!(watch.holdings().deletion_orders().map(|order| order.copy().id).eq([decoys_copy.id]));
 }

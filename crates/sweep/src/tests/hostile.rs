@@ -179,16 +179,21 @@ async fn another_builds_traces_hide_no_damage_in_its_store() {
     let fixture = Fixture::current().await;
     fixture.complete("1", POLICY, OtherBuild).await;
     fixture.complete("2", POLICY, OtherBuild).await;
-    assert_eq!(fixture.sweep.audit(&|_, _| {}).await.unwrap().problems.len(), 2);
+    assert_eq!(
+        fixture.sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap().problems.len(),
+        2
+    );
 
     let definition = Definition { version: "0.0.1+other".into(), ..Definition::default() };
     let sweep = Sweep { definition: definition.into(), ..fixture.sweep.clone() };
-    let intact = sweep.audit(&|_, _| {}).await.unwrap();
+    let intact = sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap();
     assert!(intact.problems.is_empty() && intact.other_build.is_some());
     for blob in fixture.blobs().await {
         let bytes = std::fs::read(&blob).unwrap();
         std::fs::write(&blob, &bytes[1..]).unwrap();
-        assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
+        assert!(
+            !sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap().problems.is_empty()
+        );
         std::fs::write(&blob, bytes).unwrap();
     }
 }

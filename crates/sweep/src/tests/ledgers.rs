@@ -18,8 +18,8 @@ use crate::layers::Layer;
 use crate::reach::OnLoss;
 use crate::runner::Done;
 use crate::simulator::{Ending, RunSpec, Simulator};
-use crate::store::JOURNAL;
 use crate::*;
+use tidelock_store::store::JOURNAL;
 
 fn rare(answer: &str) -> Value {
     json!({ "/rare": { "stat": answer } })
@@ -92,7 +92,10 @@ async fn two_answers_for_one_path_split_the_sweep_and_stop_its_runs() {
     let sweep = &fixture.sweep;
     sweep.commit(vec![layer("missing").to_body(), layer("directory").to_body()]).await.unwrap();
     assert!(sweep.split().await.unwrap().unwrap().to_string().contains("/rare"));
-    assert!(sweep.audit(&|_, _| {}).await.unwrap().problems[0].contains("SPLIT"));
+    assert!(
+        sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap().problems[0]
+            .contains("SPLIT")
+    );
     let (runner, mut done) = (fixture.runner(Fake(steady)).await.unwrap(), Done::default());
     let attempted = runner.attempt(&job([1]), runner.admission.enter().await, &mut done).await;
     assert!(matches!(attempted, Err(Error::Split(_))));

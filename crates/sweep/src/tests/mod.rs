@@ -2,6 +2,7 @@
 
 mod batches;
 mod claims;
+mod dispatch;
 mod hostile;
 mod ledgers;
 mod waits;
@@ -23,8 +24,8 @@ use crate::admission::JobSlot;
 use crate::job::{Job, Purpose, Task};
 use crate::runner::Done;
 use crate::simulator::{Ending, RunSpec, Simulator};
-use crate::store::key_of;
 use crate::*;
+use tidelock_store::store::key_of;
 
 const POLICY: Policy = Policy {
     keeps_passing: true,
@@ -158,7 +159,7 @@ impl Fixture {
     /// Collects, and then returns how many runs an audit verifies, and its problems.
     async fn tidy(&self) -> (usize, Vec<String>) {
         self.sweep.collect().await.unwrap();
-        let audit = self.sweep.audit(&|_, _| {}).await.unwrap();
+        let audit = self.sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap();
         (audit.runs, audit.problems)
     }
 }
@@ -193,7 +194,10 @@ async fn two_digests_are_no_result_and_both_runs_are_kept() {
         let fetched = fixture.sweep.fetch(2, Some(&name), &fixture.folder.path().join(&name)).await;
         assert_eq!(fetched.unwrap(), digest);
     }
-    assert_eq!(fixture.sweep.audit(&|_, _| {}).await.unwrap().problems.len(), 1);
+    assert_eq!(
+        fixture.sweep.audit(tidelock_runner::version(), &|_, _| {}).await.unwrap().problems.len(),
+        1
+    );
 }
 
 #[tokio::test]

@@ -64,7 +64,7 @@ fn record_audit(report: &Report) {
 
 #[test]
 fn each_user_has_a_series_of_their_own() {
-    use tidelock_sweep::dispatch::{self, Share};
+    use tidelock_dispatch::{self as dispatch, Share};
     let share = |user: &str| Share { user: user.into(), jobs: 0, queued_runs: 0 };
     let (shares, mut overview) = ([r"a\b", r"a\\b"].map(share).into(), Overview::default());
     overview.work = Some(dispatch::Overview { workers: 0, window: 0, shares });

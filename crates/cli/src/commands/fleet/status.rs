@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use indicatif::DecimalBytes;
 use serde::Serialize;
+use tidelock_dispatch::{self as dispatch, Share};
 use tidelock_fleet::audit::{self, Condition, Report, ShelfReport};
 use tidelock_fleet::jobs::Keepers;
 use tidelock_fleet::{Address, Client, Plan, Role, keeper};
 use tidelock_ledger::Ledger;
-use tidelock_sweep::dispatch::{self, Share};
 use tidelock_untrusted::Escaped;
 
 use super::{bad_input, unanswered};

@@ -1,0 +1,131 @@
+//! Which sweep a store's name stands for. A name has room for only one, so that results of different
+//! scenarios or programs can never mix.
+//!
+//! Each submitter stores its definition as an input, commits a fact that gives it the name, and reads the
+//! ledger back. Of any number that start at once, the first in the ledger has the name. The others join its
+//! sweep if they have the same definition, and are refused otherwise. If ledgers that were apart have each given
+//! the name away, it is *split*, and each sweep is known as `NAME@ID`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidelock_inputs::Hash;
+use tidelock_ledger::{Body, Content, Naming};
+
+use crate::{Definition, Error, Result, Store, Sweep, contents};
+
+pub const USE_ANOTHER: &str = "sweep into another store";
+const ID_DIGITS: usize = 12;
+
+impl Sweep {
+    /// The sweep in `store`, if one has been started.
+    pub async fn find(store: &Store) -> Result<Option<Self>> {
+        Self::find_with(store, None).await
+    }
+
+    /// The same, but a damaged definition is restored if it is that of the `proposal`.
+    pub async fn find_with(store: &Store, proposal: Option<&Definition>) -> Result<Option<Self>> {
+        let Some((id, naming)) = named(store).await? else { return Ok(None) };
+        match Self::at(store, id, naming.clone()).await {
+            Err(error) if error.is_damage() => {
+                let document = proposal.map(|proposal| document_of(&proposal.as_held_in(store)));
+                store
+                    .ledger
+                    .put_input(document.filter(|ours| ours.hash == id).ok_or(error)?)
+                    .await?;
+                Self::at(store, id, naming).await.map(Some)
+            }
+            sweep => sweep.map(Some),
+        }
+    }
+
+    pub async fn open(store: &Store) -> Result<Self> {
+        let help = "start one with `tidelock sweep SCENARIO --seeds FIRST..LAST`";
+        let none = || Error::refused(format!("{store} holds no sweep"), help);
+        Self::find(store).await?.ok_or_else(none)
+    }
+
+    /// The sweep whose definition has that hash, whatever the store's name.
+    pub async fn with_id(store: &Store, id: Hash) -> Result<Self> {
+        let naming = store.ledger.catalog().await?.naming_of(id).cloned();
+        Self::at(store, id, naming.ok_or_else(|| Error::Missing(format!("the sweep {id}")))?).await
+    }
+
+    async fn at(store: &Store, id: Hash, naming: Naming) -> Result<Self> {
+        let definition = serde_json::from_slice(&store.ledger.document(id).await?);
+        let definition = definition.map_err(|_| Error::Damaged(format!("the definition {id}")))?;
+        let definition = Arc::new(Definition { path: naming.scenario.into(), ..definition });
+        Ok(Self { store: store.clone(), id, start: naming.start, definition })
+    }
+
+    /// The fact that gives the sweep its name.
+    pub fn naming(&self) -> Body {
+        naming(&self.store, &self.definition, self.start)
+    }
+
+    /// Fails if a folder or a bucket has been emptied, or another has taken its place.
+    pub async fn require_current(&self) -> Result<()> {
+        match self.store.embedded() {
+            Some(embedded) => Ok(embedded.log.require_current().await?),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Definition {
+    /// Its sweep's id, for a `store` of which only inputs are left. Fails unless its definition is among those.
+    pub(crate) async fn stored_id(&self, store: &Store) -> Result<Hash> {
+        let id = document_of(&self.as_held_in(store)).hash;
+        match contents::check(store, id).await {
+            Err(error) if error.is_damage() => Err(Error::refused(
+                format!("{store} has lost its journal, and has nothing whole of this sweep"),
+                USE_ANOTHER,
+            )),
+            checked => checked.map(|_| id),
+        }
+    }
+
+    /// As `store` would hold it.
+    pub fn as_held_in(&self, store: &Store) -> Definition {
+        Definition { path: PathBuf::new(), name: store.name().into(), ..self.clone() }
+    }
+}
+
+pub fn document_of(definition: &Definition) -> Content {
+    Content::of_bytes(serde_json::to_vec(definition).expect("it is plain data"))
+}
+
+pub fn naming(store: &Store, definition: &Definition, start: u64) -> Body {
+    let scenario = definition.path.to_string_lossy().into();
+    Body::Named(Naming { name: store.name().into(), scenario, start })
+}
+
+/// Fails if the store has traces and no sweep, since it has then lost its journal.
+pub async fn named(store: &Store) -> Result<Option<(Hash, Naming)>> {
+    let look = async || {
+        let catalog = store.ledger.catalog().await?;
+        pick(catalog.named(store.name()), store)
+    };
+    match (look().await?, store.embedded()) {
+        // A blob is stored only once there is a sweep, so that is either new or lost.
+        (None, Some(embedded)) if !embedded.shelved().await?.is_empty() => {
+            look().await?.ok_or_else(|| Error::Missing("the journal".into())).map(Some)
+        }
+        (named, _) => Ok(named),
+    }
+}
+
+/// The one of `holders` that `store` stands for. Nobody chooses among several.
+fn pick(mut holders: Vec<(Hash, &Naming)>, store: &Store) -> Result<Option<(Hash, Naming)>> {
+    let (name, digits) = store.name_and_id();
+    holders.retain(|(id, _)| id.to_string().starts_with(digits));
+    let words = |(id, _): &(Hash, _)| format!("{name}@{:.ID_DIGITS$}", id.to_string());
+    match holders[..] {
+        [] if digits.is_empty() => Ok(None),
+        [] => {
+            Err(Error::refused(format!("the fleet has no sweep {store}"), "leave out @ and the id"))
+        }
+        [(id, naming)] => Ok(Some((id, naming.clone()))),
+        _ => Err(Error::SplitName(holders.iter().map(words).collect())),
+    }
+}

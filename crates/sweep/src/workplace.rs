@@ -40,7 +40,14 @@ impl Workplace {
         let room = Room::on_this_machine(parallelism.into());
         let uploads = Semaphore::new(room.parallelism.jobs);
         let billed_cpu_us = AtomicU64::new(own_cpu().as_micros() as u64);
-        Arc::new(Self { id, name, billed_cpu_us, room, uploads, backpressure: Backpressure::default() })
+        Arc::new(Self {
+            id,
+            name,
+            billed_cpu_us,
+            room,
+            uploads,
+            backpressure: Backpressure::default(),
+        })
     }
 
     /// The most that a run can have which is alone.

@@ -70,6 +70,7 @@ pub use crate::shell::Shell;
 pub use crate::single_host::{Listener, SingleHost, TurnEnd};
 use crate::snapshot::RunSnapshots;
 pub use crate::snapshot::{HostSnapshot, SnapshotCache, SnapshotReport, Snapshots};
+pub use crate::traps::can_trap_cpuid;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -92,6 +93,9 @@ pub struct Options {
     /// The [`Echo`] is given all output as it is written.
     pub follows_output: bool,
     pub uses_cpuid_faulting: bool,
+    /// Generated code runs untranslated, and no stretch is metered, so the run is no result. It needs
+    /// [`can_trap_cpuid`]. A long stretch or a counted host ends it with [`Error::NeedsMetering`].
+    pub runs_code_in_place: bool,
     /// Without it, a guest that comes from a trampoline is sent back to trap.
     pub uses_fast_path: bool,
     pub is_profiled: bool,

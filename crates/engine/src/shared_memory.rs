@@ -116,6 +116,7 @@ impl SharedMemory {
             follows_output: options.follows_output,
             uses_fast_path: options.uses_fast_path,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
+            runs_code_in_place: options.runs_code_in_place,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,
             forks_for_each_host,

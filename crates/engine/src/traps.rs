@@ -26,6 +26,13 @@ pub fn arm(uses_cpuid_faulting: bool) {
     }
 }
 
+/// Whether this machine can make `cpuid` fault.
+pub fn can_trap_cpuid() -> bool {
+    static CAN: OnceLock<bool> = OnceLock::new();
+    // SAFETY: it touches no memory, and at worst disarms a trap that only saves time.
+    *CAN.get_or_init(|| unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1_u64) } == 0)
+}
+
 /// The time since some moment in the past. Unlike [`std::time::Instant`] it needs no `rdtsc`.
 pub fn wall_clock() -> Duration {
     let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };

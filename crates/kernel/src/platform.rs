@@ -106,6 +106,12 @@ pub trait Platform {
     /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
     fn wants_accesses(&self) -> bool;
 
+    /// Whether the processor itself runs generated code, and the pages of files that are in doubt, and no stretch
+    /// is metered. An instruction such as `rdrand` may then show the real machine, so the run is only a screen.
+    fn runs_code_in_place(&self) -> bool {
+        false
+    }
+
     /// Returns the spare buffers of all the hosts on this heap, if the host is not alone there.
     fn shared_chunks(&self) -> Option<&'static SpareChunks> {
         None

@@ -75,6 +75,8 @@ pub struct Setup {
     pub follows_output: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
+    /// Generated code runs untranslated, and no stretch is metered.
+    pub runs_code_in_place: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,

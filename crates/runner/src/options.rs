@@ -56,6 +56,7 @@ impl Options {
             follows_output: false,
             uses_fast_path: self.uses_fast_path,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
+            runs_code_in_place: false,
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,
             weighs_packing: self.pack_mode == PackMode::Auto && hosts >= MANY_HOSTS,

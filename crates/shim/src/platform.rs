@@ -195,6 +195,9 @@ impl Platform for RealPlatform {
 
     fn start_counting(&self) {
         pack::meet(Obstacle::Counted);
+        if self.runs_code_in_place() {
+            mailbox::ask_for_metering(Instant::NEVER)
+        }
         counted::start();
     }
 
@@ -306,6 +309,10 @@ impl Platform for RealPlatform {
 
     fn wants_only_events(&self) -> bool {
         doorbell::control_block().setup.records_only_events
+    }
+
+    fn runs_code_in_place(&self) -> bool {
+        doorbell::control_block().setup.runs_code_in_place
     }
 
     fn wants_payloads(&self) -> bool {

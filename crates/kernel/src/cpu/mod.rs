@@ -36,19 +36,28 @@ enum Fault {
     Page { address: u64, is_write: bool },
 }
 
+/// So many of a thread's instructions between two of its calls can be [`Emulated::Unseen`]. A loop that has more may
+/// be waiting for another thread.
+const MAX_UNSEEN: u32 = 1 << 16;
+
 /// What kind of instruction has been carried out.
 pub enum Emulated {
+    /// An instruction of generated code that no processor can trap, such as `xgetbv`. It leaves only its result, so
+    /// the host does the same if that code [runs in place](crate::Platform::runs_code_in_place).
+    Unseen,
     /// A fence, or computation. It tells the thread nothing that it didn't know.
     Inert,
     Other,
 }
 
 /// Carries out the current thread's faulting instruction, if it is one that is trapped on purpose.
-/// `is_trap` says whether the byte at an address is the patcher's, if that can be told.
+/// `is_trap` says whether the byte at an address is the patcher's, if that can be told. `is_generated` says whether
+/// the instruction is in a native process's generated code.
 pub fn emulate(
     kernel: &mut Kernel,
     exception: &Exception,
     is_trap: impl Fn(&Kernel, u64) -> Option<bool>,
+    is_generated: bool,
 ) -> Option<Emulated> {
     if !matches!(exception.trap_number, Exception::INVALID_OPCODE | Exception::GENERAL_PROTECTION) {
         return None;
@@ -62,6 +71,9 @@ pub fn emulate(
             return Some(Emulated::Other);
         }
     }
+    let may_go_unseen = is_generated && trap.is_none() && has_usual_result(operation);
+    let unseen_so_far = kernel.context().unseen_instructions();
+    let is_unseen = may_go_unseen && unseen_so_far < MAX_UNSEEN;
     let is_computation = matches!(
         operation,
         Operation::Approximate(_) | Operation::Transcend(_) | Operation::SaveX87 { .. }
@@ -69,8 +81,11 @@ pub fn emulate(
     // A loop may spin on an instruction as well as on a call.
     match operation {
         Operation::ReadTime { .. } => kernel.charge_for_time_stamp(),
-        _ if is_computation => {}
+        _ if is_computation || is_unseen => {}
         _ => _ = kernel.scheduler.charge(CLOCK_READ_COST, None, kernel.now, &mut kernel.recorder),
+    }
+    if may_go_unseen {
+        kernel.context().set_unseen_instructions(unseen_so_far + u32::from(is_unseen));
     }
     match execute(kernel, operation) {
         Ok(()) => kernel.context().registers.rip = next,
@@ -81,6 +96,9 @@ pub fn emulate(
             return Some(Emulated::Other);
         }
     }
+    if is_unseen {
+        return Some(Emulated::Unseen);
+    }
     if operation == Operation::Fence {
         kernel.scheduler.give_way();
         return Some(Emulated::Inert);
@@ -89,6 +107,13 @@ pub fn emulate(
         kernel.scheduler.count_against_turn();
     }
     Some(if is_computation { Emulated::Inert } else { Emulated::Other })
+}
+
+/// Whether a real processor runs `operation` with no trap, and with a result that most programs take as they do ours.
+fn has_usual_result(operation: Operation) -> bool {
+    use Operation::*;
+    matches!(operation, ReadControl | Approximate(_) | Transcend(_))
+        || matches!(operation, Save { .. } | SaveX87 { .. } | Restore(_))
 }
 
 fn fetch(kernel: &mut Kernel) -> Option<Instruction> {

@@ -208,7 +208,7 @@ impl Footprint {
     pub(super) fn protect(&self, platform: &dyn Platform) {
         for run in self.unsettled.take() {
             for (pages, view) in self.views.borrow().overlapping(&run) {
-                let (part, protection) = (overlap(pages, &run), view.real_protection());
+                let (part, protection) = (overlap(pages, &run), view.real_protection(platform));
                 let closed = self.closed_within(&part, view);
                 closed.gaps(&part).for_each(|open| view.protect_as(platform, open, protection));
                 for pages in closed {
@@ -232,7 +232,7 @@ impl Footprint {
                 continue;
             }
             for part in self.closed_within(&overlap(&backed, &chunks), view) {
-                platform.protect(part.clone(), view.real_protection());
+                platform.protect(part.clone(), view.real_protection(platform));
                 self.uncounted_bytes.update(|bytes| bytes + (part.end - part.start));
                 self.reopen(part.clone());
                 let extent = view.extent();

@@ -3,7 +3,7 @@
 //!
 //! Nothing says which of its bytes are instructions, so none can be given a trap. Its pages are really
 //! not executable, and the shim runs them from the translator's cache. That takes no virtual time and
-//! leaves no record.
+//! leaves no record. Only a screen [runs such code in place](crate::Platform::runs_code_in_place).
 
 use core::ops::Range;
 
@@ -86,6 +86,10 @@ impl Kernel {
     pub fn native_code_page(&self, page: u64) -> Option<CodePage> {
         let is_touched = !self.spaces.memory(self.spaces.here()).awaits_touch(page);
         let mapping = self.executable_at(page).filter(|_| is_touched)?;
+        if self.platform.runs_code_in_place() && mapping.is_all_generated() {
+            // Only a doubling is metered then. The page keeps its protection, so no store to it is seen.
+            return Some(CodePage { is_writable: false, is_aliased: true, runs_natively: true });
+        }
         let is_generated = self.is_generated(page);
         let is_copy = matches!(mapping.backing_at(page), Backing::Input { .. });
         Some(CodePage {

@@ -122,7 +122,8 @@ fn find_rooms(kernel: &mut Kernel) {
     let space = kernel.spaces.memory_here();
     if space.stack_rooms.as_ref().is_none_or(|(found_under, _)| *found_under != limits) {
         let rooms = space.stack_starts().filter_map(|start| room_below(space, limits, start));
-        let rooms = rooms.map(|(pages, stack)| StackRoom::new(pages, stack.real_protection()));
+        let rooms = rooms
+            .map(|(pages, stack)| StackRoom::new(pages, stack.real_protection(kernel.platform)));
         space.stack_rooms = Some((limits, rooms.collect()));
     }
     space.stack_rooms.iter().for_each(|(_, rooms)| kernel.user.stack_rooms().replace(rooms));

@@ -282,7 +282,7 @@ impl Mapping {
     /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
     /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
     pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
-        let (end, protection) = (self.end_of_source(&pages), self.real_protection());
+        let (end, protection) = (self.end_of_source(&pages), self.real_protection(platform));
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));
         for part in [pages.start..from, from..to, to..end] {
@@ -319,8 +319,8 @@ impl Mapping {
 
     /// The processor may not run [generated code](super::generated). Some pages of a mapping that
     /// has never been writable may have less than this.
-    pub(crate) fn real_protection(&self) -> Protection {
-        match self.is_all_generated() {
+    pub(crate) fn real_protection(&self, platform: &dyn Platform) -> Protection {
+        match self.is_all_generated() && !platform.runs_code_in_place() {
             true => self.protection.in_effect() - Protection::EXECUTE,
             false => self.protection.in_effect(),
         }
@@ -337,7 +337,7 @@ impl Mapping {
 
     /// The pages of a file are taken to be [clean](super::watch).
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
-        let mut protection = self.real_protection();
+        let mut protection = self.real_protection(platform);
         if self.hides_clean_pages() {
             protection = Protection::empty();
         } else if self.is_watched() {
@@ -367,8 +367,8 @@ impl Mapping {
         let page = page_down(address)..page_down(address) + PAGE_BYTES;
         platform.protect(page.clone(), Protection::READ | Protection::WRITE);
         platform.write(address, &[byte]).expect("the page is writable");
-        platform.protect(page.clone(), self.real_protection());
-        self.close_generated(platform, page, self.real_protection());
+        platform.protect(page.clone(), self.real_protection(platform));
+        self.close_generated(platform, page, self.real_protection(platform));
     }
 
     /// Whether it is executable, and the patcher has seen none of it as it may now be.
@@ -396,6 +396,7 @@ impl Mapping {
         pages: Range<u64>,
     ) -> impl Iterator<Item = Range<u64>> {
         let offsets: &[[u64; 2]] = match (&self.view, self.swept_content()) {
+            _ if platform.runs_code_in_place() => &[],
             _ if self.is_all_generated() => &[[0, u64::MAX]],
             (Some(view), Some(Content { native, patched, .. })) => {
                 let fast = patched.filter(|_| view.code_variant.has_detours());

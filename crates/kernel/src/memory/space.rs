@@ -158,10 +158,13 @@ impl AddressSpace {
     }
 
     /// The pages that can be written, with their real protection.
-    pub fn writable(&self) -> impl Iterator<Item = (Range<u64>, Protection)> {
+    pub fn writable(
+        &self,
+        platform: &dyn Platform,
+    ) -> impl Iterator<Item = (Range<u64>, Protection)> {
         self.iter().flat_map(move |(pages, mapping)| {
             let parts = self.freely_writable(pages, mapping).into_iter();
-            parts.map(move |part| (part, mapping.real_protection()))
+            parts.map(move |part| (part, mapping.real_protection(platform)))
         })
     }
 

@@ -42,7 +42,7 @@ fn remap(kernel: &mut Kernel, extent: &Extent) {
         mapping.realise(kernel.platform, pages.clone());
         mapping.realise_protection(kernel.platform, pages.clone());
         for dirty in space.freely_writable(pages, mapping) {
-            kernel.platform.protect(dirty, mapping.real_protection());
+            kernel.platform.protect(dirty, mapping.real_protection(kernel.platform));
         }
     }
 }

@@ -345,7 +345,7 @@ impl Watch {
         let pages = around.start.min(wanted.start)..around.end.max(wanted.end);
         // To protect a page again would make its translations suspect.
         for clean in self.dirty.borrow().gaps(&pages) {
-            platform.protect(clean, view.real_protection());
+            platform.protect(clean, view.real_protection(platform));
         }
         file.allow_stores(view.offsets(&pages));
         self.dirty.borrow_mut().insert(pages);

@@ -162,7 +162,7 @@ impl Kernel {
         let (pages, mapping) = memory.at(page)?;
         let is_writable =
             memory.freely_writable(pages, mapping).iter().any(|it| it.contains(&page));
-        is_writable.then(|| mapping.real_protection())
+        is_writable.then(|| mapping.real_protection(self.platform))
     }
 
     pub fn has_breakpoint(&self, here: SpaceId, address: u64) -> bool {

@@ -11,6 +11,9 @@
 //!   [`SUSPICIOUS`], the rest of the stretch is metered.
 //! - If the two together stay below the limit, so did the true work, and there is nothing to do.
 //! - Otherwise the attempt begins again, with the host metered from the start of that period. The count is then exact.
+//!
+//! A screen [runs code in place](crate::Platform::runs_code_in_place), and meters no stretch. It begins again when
+//! one has lasted for [`LONG_IN_PLACE`].
 
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
@@ -33,6 +36,8 @@ const LIMIT: u64 = 1 << 32;
 const PERIOD: Span = Span::from_millis(250);
 /// Five ticks of 4 ms, which the stretches of programs' starts hardly ever reach.
 const SUSPICIOUS: u64 = 1_200_000_000;
+/// The real time in which ordinary code does nearly the [`LIMIT`].
+const LONG_IN_PLACE: Span = Span::from_millis(750);
 /// A stretch whose count isn't exact is at its limit this much sooner. A cycle that is found there was
 /// certainly entered before the true limit.
 const MARGIN: u64 = 1 << 26;
@@ -76,6 +81,8 @@ struct Stretch {
     /// one that Linux has charged, and a part of one that it has missed.
     native: u64,
     after_tick: u64,
+    /// In a screen: the real time of its ticks.
+    in_place: Span,
 }
 
 impl Stretch {
@@ -281,6 +288,13 @@ impl Kernel {
         if self.is_count_exact() || !self.is_in_stretch() {
             return false;
         }
+        if self.platform.runs_code_in_place() {
+            self.stretch().in_place += tick * u64::from(ticks);
+            if self.stretch().in_place >= LONG_IN_PLACE {
+                self.platform.begin_again_metered(self.period());
+            }
+            return false;
+        }
         let (stretch, most) = (self.stretch(), tick.as_nanos() * MAX_WORK_A_NANOSECOND);
         // Once it is suspicious, all its work is metered.
         if stretch.native < SUSPICIOUS {
@@ -300,6 +314,7 @@ impl Kernel {
     pub fn distrust_ticks(&self) {
         let since = self.meter.trusted_until;
         if self.plan.processes.iter().any(|process| process.execution == Execution::Auto)
+            && !self.platform.runs_code_in_place()
             && !matches!(self.plan.metering, Metering::Known(_))
             && !matches!(self.plan.metering, Metering::From(start) if start <= since)
         {

@@ -120,17 +120,30 @@ impl Kernel {
                 // A counted thread has ended its slice, and needs a new one.
                 self.context().interrupt(registers);
             }
-            Trap::Exception(exception) => self.take_exception(exception, registers),
+            Trap::Exception(exception) => {
+                if self.take_exception(exception, registers) {
+                    return self.let_run(registers);
+                }
+            }
         }
         self.proceed(self.spaces.here(), registers)
     }
 
+    /// Returns whether the thread is to go on as if it had never entered the kernel.
     #[cold]
-    fn take_exception(&mut self, exception: Exception, registers: &Registers) {
+    fn take_exception(&mut self, exception: Exception, registers: &Registers) -> bool {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
-        match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception, memory::is_trap)) {
-            Some(Emulated::Inert) => return self.consider_rest(Vain::Instruction),
+        let is_generated =
+            !self.spaces.memory_here().is_counted && self.is_all_generated(registers.rip);
+        let emulate =
+            |kernel: &mut Self| cpu::emulate(kernel, &exception, memory::is_trap, is_generated);
+        match self.admitting_stores(emulate) {
+            Some(Emulated::Unseen) => return !self.scheduler.is_stopped(),
+            Some(Emulated::Inert) => {
+                self.consider_rest(Vain::Instruction);
+                return false;
+            }
             Some(Emulated::Other) => {}
             None if memory::undo_detour_at(self, registers.rip) => {}
             None => {
@@ -148,6 +161,7 @@ impl Kernel {
             }
         }
         self.scheduler.end_idleness();
+        false
     }
 
     /// Runs the host, in the real process `here`, until the shim is needed.
@@ -215,19 +229,24 @@ impl Kernel {
                     return None;
                 }
                 filesystem::disk::finish_writes(self);
-                self.prepare_to_run();
-                self.spaces.load_cpu(&mut self.scheduler, self.platform);
-                *registers = self.context().registers;
-                if self.meter.is_active()
-                    && let Some(next) = self.heed_meter()
-                {
-                    return Some(next);
-                }
-                let is_watched = self.is_watched();
-                return Some(if is_watched { self.show_to_debugger() } else { self.run_unseen() });
+                return Some(self.let_run(registers));
             }
         }
         None
+    }
+
+    /// Gives the processor to the current thread.
+    #[inline(always)]
+    fn let_run(&mut self, registers: &mut Registers) -> Next {
+        self.prepare_to_run();
+        self.spaces.load_cpu(&mut self.scheduler, self.platform);
+        *registers = self.context().registers;
+        if self.meter.is_active()
+            && let Some(next) = self.heed_meter()
+        {
+            return next;
+        }
+        if self.is_watched() { self.show_to_debugger() } else { self.run_unseen() }
     }
 
     /// The last step may have stored into a file, which must be dated before the clock moves. And it may

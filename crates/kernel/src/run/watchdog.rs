@@ -41,7 +41,7 @@ impl Kernel {
     }
 
     pub fn writable_memory(&mut self) -> Vec<(Range<u64>, Protection)> {
-        self.spaces.memory_here().writable().collect()
+        self.spaces.memory_here().writable(self.platform).collect()
     }
 
     pub fn is_in_trampolines(&mut self, address: u64) -> bool {

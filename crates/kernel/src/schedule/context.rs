@@ -46,6 +46,8 @@ pub struct ThreadContext {
     pub pace: CallPricing,
     pub counters: Counters,
     pub parking: Parking,
+    /// What all its calls had cost when [`Self::unseen_instructions`] was last set, and that count.
+    unseen_instructions: (Span, u32),
     /// Only a counted thread has one.
     pub(super) work: Option<Box<Work>>,
     /// Last, because only a switch between threads touches it.
@@ -101,6 +103,7 @@ impl ThreadContext {
             pace: CallPricing::default(),
             counters: Counters::default(),
             parking: Parking::default(),
+            unseen_instructions: Default::default(),
             work: None,
         }
     }
@@ -141,6 +144,16 @@ impl ThreadContext {
     /// It has entered the kernel with these registers, by no call of its own.
     pub fn interrupt(&mut self, registers: &Registers) {
         self.registers = *registers;
+    }
+
+    /// Returns how many instructions of generated code have been emulated for it at no cost since its last call.
+    pub fn unseen_instructions(&self) -> u32 {
+        let (paid, count) = self.unseen_instructions;
+        if paid == self.pace.total() { count } else { 0 }
+    }
+
+    pub fn set_unseen_instructions(&mut self, count: u32) {
+        self.unseen_instructions = (self.pace.total(), count);
     }
 
     /// It blocks or stops.

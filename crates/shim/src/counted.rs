@@ -102,7 +102,7 @@ pub fn start_translating() {
 
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
-    this().work_in_doubt.set(0);
+    this().stays.set(generated::Stays::NONE);
     this().calls_to_stay.set(0);
     this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
@@ -234,7 +234,7 @@ fn serve(stop: Stop) {
         Stop::TrapFlag => Trap::Untranslatable("trap flag"),
         Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
         Stop::LongInvalid => cause::LONG_INVALID,
-        Stop::Doubtful => unreachable!("a counted guest runs only in the cache"),
+        Stop::Doubtful | Stop::Declined => unreachable!("a counted guest runs only in the cache"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
         Stop::Cycle(cycle) => Trap::Cycle(cycle),
@@ -298,6 +298,10 @@ unsafe impl Process for RealPlatform {
     fn set_writable(&mut self, page: u64, is_writable: bool) {
         let protection = PROT_READ | if is_writable { PROT_WRITE } else { 0 };
         crate::first_stores::protect(page..page + PAGE_BYTES, protection);
+    }
+
+    fn wants_block(&mut self, address: u64) -> bool {
+        is_on() || generated::wants_block(address)
     }
 
     fn count_block(&mut self) {

@@ -1,8 +1,8 @@
 //! Generated code in a native process runs from the code cache, since only a translator sees every
 //! instruction that runs. No work is charged for it, and no guest can tell.
 //!
-//! A thread that enters such a page faults. It then stays in the cache, whatever code it calls, until it
-//! enters the kernel or has run for a [`SLICE`]. What the translator can't run is run as a single step.
+//! A thread that enters such a page faults. It then stays in the cache until it enters the kernel, has run for a [`SLICE`],
+//! or comes to a file's code that is [not worth translating](wants_block). What the translator can't run is run as a single step.
 
 use linux_raw_sys::general::{SIGSEGV, SIGTRAP, TRAP_TRACE};
 use tidelock_kernel::Trap;
@@ -19,14 +19,39 @@ use crate::{cause, counted, debug, disturb, gate, host, meter, watchdog};
 /// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
 const SLICE: Slice = Slice::of(1 << 20);
 
-/// Around a file's page that is in doubt lies code that needs no translating, and much of it runs only once.
-/// So a stay that begins there is short, and grows by this much with each fault that the program has paid.
-const WORK_A_FAULT: u32 = 2;
-/// Such a stay also outlasts one syscall for so many faults, or a hot page would fault after every call.
+/// Around a file's page that is in doubt lies code that needs no translating, and each process pays for its own
+/// translations in memory. So a block of that code is translated only once so many faults have paid for it.
+const FAULTS_A_BLOCK: u32 = 64;
+/// A stay also outlasts one syscall for so many faults, or a hot page would fault after every call.
 const FAULTS_A_CALL: u32 = 128;
 const MAX_CALLS: u32 = 64;
 /// The most that runs in the cache after each of those calls, which bounds the cost of a wrong guess.
 const WORK_AFTER_CALL: u32 = 1 << 12;
+
+/// What a program's stays in the cache have cost, which decides how far the next one goes.
+#[derive(Clone, Copy)]
+pub struct Stays {
+    faults: u32,
+    /// The faults that have not yet bought a block.
+    credit: u32,
+    /// Whether the last stay began in a file's page that is in doubt.
+    is_in_doubt: bool,
+}
+
+impl Stays {
+    pub const NONE: Self = Self { faults: 0, credit: 0, is_in_doubt: false };
+}
+
+/// Whether to translate the block at `address`. If not, the stay ends and the block runs in place.
+pub fn wants_block(address: u64) -> bool {
+    let stays = this().stays.get();
+    if meter::is_on() || !stays.is_in_doubt || host::kernel().touches_generated_code(address) {
+        return true;
+    }
+    let Some(credit) = stays.credit.checked_sub(FAULTS_A_BLOCK) else { return false };
+    this().stays.set(Stays { credit, ..stays });
+    true
+}
 
 /// An instruction that is being run alone.
 #[derive(Clone, Copy)]
@@ -39,21 +64,18 @@ pub struct Step {
 /// Doesn't return if the guest has tried to run generated code, unless its own trap flag is in the way.
 pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugger: bool) {
     extern "C" fn enter_generated() {
-        lengthen_stays();
-        enter(SLICE)
+        enter(false)
     }
     extern "C" fn enter_doubtful() {
-        enter(Slice::of(lengthen_stays()))
+        enter(true)
     }
-    fn lengthen_stays() -> u32 {
-        this().work_in_doubt.update(|work| (work + WORK_A_FAULT).min(SLICE.work));
-        let work = this().work_in_doubt.get();
-        this().calls_to_stay.set(MAX_CALLS.min(work / (WORK_A_FAULT * FAULTS_A_CALL)) as u8);
-        work
-    }
-    fn enter(slice: Slice) {
+    fn enter(is_in_doubt: bool) {
+        let Stays { faults, credit, .. } = this().stays.get();
+        let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(1));
+        this().stays.set(Stays { faults, credit, is_in_doubt });
+        this().calls_to_stay.set(MAX_CALLS.min(faults / FAULTS_A_CALL) as u8);
         counted::start_translating();
-        counted::translator().start_slice(slice);
+        counted::translator().start_slice(SLICE);
         if this().is_entry_stepped.get() {
             counted::step_for_debugger();
         }
@@ -96,8 +118,7 @@ pub fn stay_after_call() {
         let is_outside = this().has_code_cache.get() && !this().is_translated.get();
         if is_outside && !is_stepped && !is_awaited {
             counted::start_translating();
-            counted::translator()
-                .start_slice(Slice::of(WORK_AFTER_CALL.min(this().work_in_doubt.get())));
+            counted::translator().start_slice(Slice::of(WORK_AFTER_CALL));
         }
     }
     if this().calls_to_stay.get() != 0 {
@@ -120,7 +141,7 @@ pub fn serve(stop: Stop) {
     let may_be_generated = || host::kernel().touches_generated_code(registers.rip);
     match stop {
         Stop::SliceOver { .. } if meter::is_on() => meter::end_slice(),
-        Stop::SliceOver { .. } => {}
+        Stop::SliceOver { .. } | Stop::Declined => {}
         Stop::Stepped => debug::halt(Cause::Stepped),
         Stop::Syscall { next } => {
             counted::set_registers(counted::after_syscall(registers, next));

@@ -63,7 +63,8 @@ pub extern "C" fn launch() {
     if is_large {
         use_huge_pages(world_at..world_at + setup.world_bytes.min(HOT_WORLD_BYTES), PROT_READ);
     }
-    if world.has_counted_process() {
+    // Any program may enter a page in doubt, and would then build half a megabyte of tables for itself.
+    if is_large || world.has_counted_process() {
         counted::prepare();
     }
     extended_state::detect();

@@ -66,8 +66,7 @@ pub struct Process {
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
     pub generated_step: Cell<Option<generated::Step>>,
-    /// The length of the last slice that began in a page of a file that the patcher has left in doubt.
-    pub work_in_doubt: Cell<u32>,
+    pub stays: Cell<generated::Stays>,
     /// After how many more syscalls the guest goes back to the cache unasked.
     pub calls_to_stay: Cell<u8>,
     /// Whether generated code was last entered by a step of the debugger's.
@@ -111,7 +110,7 @@ static INITIAL: Process = Process {
     cause: Cell::new(Trap::Syscall),
     generated_step: Cell::new(None),
     calls_to_stay: Cell::new(0),
-    work_in_doubt: Cell::new(0),
+    stays: Cell::new(generated::Stays::NONE),
     is_entry_stepped: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),

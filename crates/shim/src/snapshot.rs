@@ -29,7 +29,7 @@ struct Identity {
     is_translated: bool,
     is_counted: bool,
     has_code_cache: bool,
-    work_in_doubt: u32,
+    stays: crate::generated::Stays,
     calls_to_stay: u8,
     names: Names,
     guards: guard::Guards,
@@ -45,7 +45,7 @@ impl Identity {
             is_translated,
             is_counted,
             has_code_cache,
-            work_in_doubt,
+            stays,
             calls_to_stay,
             guards,
             // These belong to the real process, or to the real run.
@@ -82,7 +82,7 @@ impl Identity {
             is_translated: is_translated.get(),
             is_counted: is_counted.get(),
             has_code_cache: has_code_cache.get(),
-            work_in_doubt: work_in_doubt.get(),
+            stays: stays.get(),
             calls_to_stay: calls_to_stay.get(),
             names: parking::names().get(),
             guards: guards.clone(),
@@ -97,7 +97,7 @@ impl Identity {
         process.is_translated.set(self.is_translated);
         process.is_counted.set(self.is_counted);
         process.has_code_cache.set(self.has_code_cache);
-        process.work_in_doubt.set(self.work_in_doubt);
+        process.stays.set(self.stays);
         process.calls_to_stay.set(self.calls_to_stay);
         process.guards.copy_from(&self.guards);
         parking::names().set(self.names);

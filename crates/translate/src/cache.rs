@@ -4,13 +4,13 @@ use core::num::NonZeroU32;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Process;
 use crate::decode::{self, Decoded, code, page_of};
 use crate::emit::{Edge, Emitter, RESERVE_ITEMS};
 use crate::least;
 use crate::pages::Page;
 use crate::region::{Region, RegionAllocator, Table};
 use crate::rewrite::{self, Entries};
+use crate::{Process, Stop};
 
 /// The jump table starts small, since filling it is most of what a short-lived process costs.
 const SMALL_JUMP_TABLE_BITS: u32 = 13;
@@ -161,7 +161,7 @@ impl Cache {
     }
 
     /// Where control goes that comes to `guest` by `edge`, from `exit` if it comes from the cache.
-    /// The next time, it goes there by itself. Fails with an address that can't be executed.
+    /// The next time, it goes there by itself.
     pub fn entry(
         &mut self,
         guest: u64,
@@ -169,13 +169,18 @@ impl Cache {
         exit: Option<NonZeroU32>,
         decoded: &mut Table<Decoded>,
         process: &mut impl Process,
-    ) -> Result<u32, u64> {
+    ) -> Result<u32, Stop> {
+        let not_executable = |address| Stop::NotExecutable { address };
         let mut found = self.find(guest);
         if found.is_some_and(|id| self.blocks[id.index()].health == Health::Suspect) {
-            self.watch(guest, process)?;
+            self.watch(guest, process).map_err(not_executable)?;
             found = self.find(guest);
         }
-        let id = found.map_or_else(|| self.translate(guest, edge, decoded, process), Ok)?;
+        let id = match found {
+            Some(id) => id,
+            None if !process.wants_block(guest) => return Err(Stop::Declined),
+            None => self.translate(guest, edge, decoded, process).map_err(not_executable)?,
+        };
         let entries = &mut self.blocks[id.index()].entries;
         let entry = match edge {
             Edge::Plain => entries.plain,

@@ -43,6 +43,10 @@ pub unsafe trait Process {
     fn code_page(&mut self, page: u64) -> Option<CodePage>;
     /// Takes the right to write a writable code page away, or gives it back.
     fn set_writable(&mut self, page: u64, is_writable: bool);
+    /// Whether to translate a block at this address, which the cache lacks. If not, the guest stops with [`Stop::Declined`].
+    fn wants_block(&mut self, _address: u64) -> bool {
+        true
+    }
     /// A block is about to be translated.
     fn count_block(&mut self) {}
     /// Whether to translate no instruction beyond a branch until the guest gets there, and to call [`Self::cover`].
@@ -87,6 +91,8 @@ pub enum Stop {
     NotExecutable {
         address: u64,
     },
+    /// The cache has no block here, and the process [wants](Process::wants_block) none.
+    Declined,
     /// The slice is over. The instruction may be an unlocked update.
     SliceOver {
         update: Option<Update>,

@@ -202,7 +202,8 @@ impl Translator {
         } else if self.prepare_step(registers, process)? {
             self.translate_step(registers, process)
         } else {
-            self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process)
+            let entry = self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process)?;
+            Ok(entry)
         };
         entry
             .map(|entry| self.region.address(entry))

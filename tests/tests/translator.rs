@@ -1,0 +1,34 @@
+//! What the translator costs a native guest, in counts that don't depend on the machine's load.
+
+use std::process::Command;
+
+use tidelock_tests::{Bench, execute};
+
+fn count(bench: &Bench, name: &str) -> u64 {
+    bench.json("run/stats.json")[name].as_u64().expect("it is counted")
+}
+
+/// A few pages of libcrypto hold both assembly and its tables, and so are in doubt.
+#[test]
+fn pages_in_doubt_do_not_draw_their_program_into_the_cache() {
+    let bench = Bench::default();
+    let request =
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=server -keyout key.pem -out cert.pem";
+    execute(Command::new("openssl").args(request.split(' ')).current_dir(bench.path(""))).expect(0);
+    execute(Command::new("chmod").args(["a+r", "key.pem"]).current_dir(bench.path(""))).expect(0);
+    let scenario = "
+        general: { stop_time: 20s }
+        host_option_defaults: { latency: 5ms, execution: native }
+        hosts:
+          server:
+            processes:
+              - path: openssl
+                args: s_server -www -quiet -key /scenario/key.pem -cert /scenario/cert.pem
+                expected_final_state: running
+          client:
+            processes: [{ path: openssl, args: s_time -connect server:4433 -www / -new -time 15, start_time: 1s }]";
+    bench.run(scenario, "run", "").expect(0);
+    assert!(bench.output("run", "client", "stdout").contains("connections in"));
+    let blocks = count(&bench, "translated_blocks");
+    assert!(blocks < 1000, "{blocks} blocks");
+}

@@ -228,7 +228,7 @@ fn a_defect_is_listed_once_and_needs_no_restart_policy_to_count() {
         let failures = bench.json("run/manifest.json")["failures"].clone();
         Vec::from_iter(failures.as_array().unwrap().iter().map(|it| it["signature"].clone()))
     };
-    let reason = r#"AssertionError ("<string>", line 1)"#;
+    let reason = r#"AssertionError ("<string>", in <module>)"#;
     assert_eq!(signatures("BUGGY; exit"), [format!("host: exited with 1: {reason}")]);
     assert_eq!(signatures("BUGGY; BUGGY; true"), [format!("host/python3: reported: {reason}")]);
 }

@@ -63,7 +63,7 @@ fn c_and_cpp() {
         &listing("'/tmp/asan.*'"),
         "cc -w -o plain fail.c; cc -w -g -fsanitize=address,undefined -o checked fail.c; c++ -o cpp fail.cpp",
         &[
-            ("./plain assert", &["!= N' failed. (fail.c:15)"]),
+            ("./plain assert", &["!= N' failed. (fail.c, in main)"]),
             ("./plain free", &["free(): double free detected"]),
             ("./plain syslog", &["KeyError: 'term'"]),
             ("./checked overflow", &["runtime error: signed integer overflow"]),
@@ -80,8 +80,8 @@ fn rust() {
     check(
         "rustc -o fail fail.rs",
         &[
-            ("./fail index", &["index out of bounds: the len is N but the index is N (fail.rs:5:"]),
-            ("RUST_BACKTRACE=1 ./fail assert", &["failed: two leaders (fail.rs:6:"]),
+            ("./fail index", &["index out of bounds: the len is N but the index is N (fail.rs:N:"]),
+            ("RUST_BACKTRACE=1 ./fail assert", &["failed: two leaders (fail.rs:N:"]),
             ("./fail refused", &[]),
         ],
     );
@@ -110,7 +110,7 @@ fn java() {
     check(
         "javac Fail.java",
         &[
-            ("java -ea Fail assert", &["AssertionError: two leaders (Fail.work(Fail.java:9))"]),
+            ("java -ea Fail assert", &["AssertionError: two leaders (Fail.work(Fail.java))"]),
             ("java Fail state", &[": java.lang.IllegalStateException: stale term (Fail.work("]),
             ("java Fail caught", &["java.lang.StringIndexOutOfBoundsException"]),
             (r#"echo 'Exception in thread "peer "a"" StaleTerm'"#, &["StaleTerm"]),
@@ -144,7 +144,7 @@ fn python() {
         ("thread-link", &[]),
         ("task", &[stale]),
         ("task-refused", &[]),
-        ("assert", &["AssertionError (\"/scenario/fail.py\", line "]),
+        ("assert", &["AssertionError (\"/scenario/fail.py\", in bare_assertion: assert False)"]),
         ("file", &[lookup]),
         ("link", &[]),
         ("link-then-real", &[lookup]),

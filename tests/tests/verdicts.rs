@@ -141,7 +141,7 @@ fn different_deaths_have_different_signatures_in_the_programs_own_code() {
         signatures(&bench, way).remove(0)
     };
     let all = ["first", "second", "store", "load", "call", "library"].map(signature);
-    assert!(all.iter().all(|it| it.contains(" at /scenario/deaths+0x")), "{all:#?}");
+    assert!(all.iter().all(|it| it.contains(" in main (deaths), ")), "{all:#?}");
     assert!(all[1].contains("Assertion `strcmp(way, \"second\") != N' failed"), "{all:#?}");
     assert_eq!(BTreeSet::from_iter(&all).len(), all.len(), "{all:#?}");
 }
@@ -249,8 +249,7 @@ fn a_signature_has_a_descendants_reason_and_no_hosts_name() {
     let scenario = "general: { stop_time: 5s }
 hosts: { db: { count: 2, files: { a.py: { text: 1/0 } }, processes: [{ path: python3, args: a.py }] } }";
     bench.run(scenario, "own", "").expect(1);
-    let signature =
-        r#"db/python3: exited with 1: ZeroDivisionError: division by zero ("./a.py", line 1)"#;
+    let signature = r#"db/python3: exited with 1: ZeroDivisionError: division by zero ("./a.py", in <module>: 1/0)"#;
     assert_eq!(signatures(&bench, "own"), [signature; 2]);
 }
 

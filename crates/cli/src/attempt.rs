@@ -269,12 +269,15 @@ fn list_failures(verdict: &Verdict) {
     stop.into_iter().for_each(|stop| note(format_args!("error: {}", stop.text)));
 }
 
-fn describe(Failure { host, at_ns, text, allow, .. }: &Failure) -> String {
+fn describe(Failure { host, at_ns, text, allow, source_line, .. }: &Failure) -> String {
     let mut text = match (host, at_ns) {
         (Some(host), Some(at)) => format!("{host} at {at}: {text}"),
         (Some(host), None) => format!("{host}: {text}"),
         (None, _) => text.clone(),
     };
+    if let Some(line) = source_line.as_ref().filter(|&line| !text.contains(line)) {
+        text += &format!("\n  in the source: {line}");
+    }
     if !allow.is_empty() {
         text += "\n  if that may happen, add to the host's `allow`:";
         text.extend(allow.iter().map(|entry| format!("\n    - {entry}")));

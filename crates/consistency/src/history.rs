@@ -197,6 +197,7 @@ impl History {
         let mut pairing = Pairing::default();
         for printed in lines {
             pairing.add(&printed).map_err(|problem| Anomaly {
+                name: None,
                 kind: AnomalyKind::Undecided,
                 place: Some((printed.host, printed.at)),
                 text: format!("{problem}: {}", String::from_utf8_lossy(&printed.line)),
@@ -346,7 +347,11 @@ impl Operation {
     }
 
     pub(crate) fn anomaly(&self, kind: AnomalyKind, text: String) -> Anomaly {
-        Anomaly { kind, place: Some(self.place()), text }
+        Anomaly { kind, name: None, place: Some(self.place()), text }
+    }
+
+    pub(crate) fn violation(&self, name: &str, text: String) -> Anomaly {
+        self.anomaly(AnomalyKind::Violation, text).named(name)
     }
 }
 

@@ -22,10 +22,15 @@ pub use transactions::{Isolation, check_transactions};
 
 use tidelock_protocol::{HostId, Instant};
 
+/// The name of an anomaly that several checks find. A write that failed has written nothing.
+const UNWRITTEN: &str = "read of an unwritten value";
+
 /// What is wrong with a history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Anomaly {
     pub kind: AnomalyKind,
+    /// For a violation, such as `stale read`. It is the same in all histories that show that anomaly.
+    pub name: Option<String>,
     /// The line that shows it, if one does.
     pub place: Option<(HostId, Instant)>,
     pub text: String,
@@ -36,7 +41,11 @@ impl Anomaly {
     fn nothing_like(fields: &str) -> Self {
         let text =
             format!(r#"no line such as `history: {{"type": "ok", "f": {fields}}}` was printed"#);
-        Self { kind: AnomalyKind::Undecided, place: None, text }
+        Self { kind: AnomalyKind::Undecided, name: None, place: None, text }
+    }
+
+    fn named(self, name: &str) -> Self {
+        Self { name: Some(name.into()), ..self }
     }
 }
 

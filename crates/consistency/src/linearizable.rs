@@ -19,15 +19,20 @@
 //! is a proof. One that merges the excess can only be too lenient, so its failure is a proof. The
 //! bound is raised until one of the two has decided.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::ControlFlow;
+
+use serde_json::Value;
+use tidelock_protocol::Instant;
 
 use crate::budget::Budget;
 use crate::history::{Function, History, Operation, Type};
-use crate::{Anomaly, AnomalyKind};
+use crate::{Anomaly, AnomalyKind, UNWRITTEN};
 
 /// Of the search at one completion, which bounds its memory.
 const MAX_STEPS: usize = 5_000_000;
+
+const WRONG_CAS: &str = "cas of a value that was not there";
 
 const BOUNDS_ON_WAYS: [usize; 4] = [1, 4, 32, 256];
 
@@ -97,7 +102,7 @@ struct Search {
     observers: BTreeMap<State, Observers>,
 }
 
-/// The earliest anomaly of each key.
+/// For each key, the earliest anomaly of each name.
 pub fn check_linearizable(history: &History) -> Vec<Anomaly> {
     let anomalies = check_linearizable_while(history, &mut || ControlFlow::Continue(()));
     anomalies.expect("nothing interrupts it")
@@ -111,13 +116,51 @@ pub fn check_linearizable_while(
     let mut budget = Budget::new(watch);
     let check = |mut operations: Vec<&Operation>| {
         operations.retain(|it| it.is_change() || it.is_successful_read());
-        check_register(&operations, &mut budget).err()
+        anomalies_of_register(operations, &mut budget)
     };
     let anomalies = match history.by_key() {
-        Ok(keys) => keys.into_iter().filter_map(check).collect(),
+        Ok(keys) => keys.into_iter().flat_map(check).collect(),
         Err(anomaly) => vec![anomaly],
     };
     (!budget.is_interrupted).then_some(anomalies)
+}
+
+/// A search ends at the first anomaly, which would hide all later ones. So the reads that could give its name are
+/// left out, and the rest is searched again. A history that is wrong without some reads is wrong with them too.
+fn anomalies_of_register(mut operations: Vec<&Operation>, budget: &mut Budget<'_>) -> Vec<Anomaly> {
+    let mut anomalies = Vec::new();
+    while let Err(anomaly) = check_register(&operations, budget) {
+        let Some(name) = anomaly.name.clone() else {
+            anomalies.extend(anomalies.is_empty().then_some(anomaly));
+            break;
+        };
+        anomalies.push(anomaly);
+        if name == WRONG_CAS {
+            break;
+        }
+        let first_writes = first_writes(&operations);
+        operations.retain(|operation| name_if_wrong(operation, &first_writes) != name);
+    }
+    anomalies
+}
+
+/// Returns when the first write of each value was invoked.
+fn first_writes<'a>(operations: &[&'a Operation]) -> HashMap<&'a Value, Instant> {
+    let writes = operations.iter().rev().filter(|operation| operation.is_change());
+    writes.map(|write| (write.result(), write.invoked)).collect()
+}
+
+/// Returns the name of the anomaly if `operation` should fit nowhere.
+fn name_if_wrong(operation: &Operation, first_writes: &HashMap<&Value, Instant>) -> &'static str {
+    if operation.function != Function::Read {
+        WRONG_CAS
+    } else if operation.value.is_null() {
+        "missing value"
+    } else if first_writes.get(&operation.value).is_some_and(|&at| at <= operation.completed) {
+        "stale read"
+    } else {
+        UNWRITTEN
+    }
 }
 
 fn check_register(operations: &[&Operation], budget: &mut Budget<'_>) -> Result<(), Anomaly> {
@@ -136,7 +179,8 @@ fn check_register(operations: &[&Operation], budget: &mut Budget<'_>) -> Result<
         match search(operations, &effects, Bound::Merge(ways), budget) {
             Err(DeadEnd { states, .. }) if states.is_empty() => break,
             Err(DeadEnd { operation, states }) => {
-                return Err(violation(operations[operation], &states, &values));
+                let name = name_if_wrong(operations[operation], &first_writes(operations));
+                return Err(violation(operations[operation], name, &states, &values));
             }
             Ok(()) => {}
         }
@@ -186,7 +230,7 @@ fn search(
 /// Each operation's effect, and the text of each state.
 fn number_values(operations: &[&Operation]) -> (Vec<Effect>, BTreeMap<String, State>) {
     let mut values = BTreeMap::from([("null".to_owned(), NULL)]);
-    let mut number = |value: &serde_json::Value| {
+    let mut number = |value: &Value| {
         let next = values.len();
         *values.entry(value.to_string()).or_insert(next)
     };
@@ -199,13 +243,14 @@ fn number_values(operations: &[&Operation]) -> (Vec<Effect>, BTreeMap<String, St
 
 fn violation(
     operation: &Operation,
+    name: &str,
     states: &BTreeSet<State>,
     values: &BTreeMap<String, State>,
 ) -> Anomaly {
     let possible = values.iter().filter(|(_, state)| states.contains(state));
     let possible = Vec::from_iter(possible.map(|(text, _)| text.as_str())).join(" or ");
     let text = format!("{operation} succeeded, but the value could only be {possible}");
-    operation.anomaly(AnomalyKind::Violation, text)
+    operation.violation(name, text)
 }
 
 impl Search {

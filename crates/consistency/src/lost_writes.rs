@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 
 use crate::history::{Function, History, Operation, Type};
-use crate::{Anomaly, AnomalyKind};
+use crate::{Anomaly, AnomalyKind, UNWRITTEN};
 
 /// At most one anomaly for each key.
 pub fn check_no_lost_writes(history: &History) -> Vec<Anomaly> {
@@ -54,13 +54,15 @@ fn check_read<'a>(
 ) -> Result<(), Anomaly> {
     let possible = Vec::from_iter(writes.filter(|write| write.invoked <= read.completed));
     let problem = if possible.iter().any(|write| write.function == Function::Add) {
-        missing_from_set(read, owed)
+        missing_from_set(read, owed).map(|text| ("lost add", text))
     } else if possible.is_empty() && read.value == Value::Array(Vec::new()) {
         None
     } else {
-        overwritten_in_register(read, owed, &possible)
+        let was_written = possible.iter().any(|write| *write.result() == read.value);
+        let name = if was_written || read.value.is_null() { "lost write" } else { UNWRITTEN };
+        overwritten_in_register(read, owed, &possible).map(|text| (name, text))
     };
-    problem.map_or(Ok(()), |text| Err(read.anomaly(AnomalyKind::Violation, text)))
+    problem.map_or(Ok(()), |(name, text)| Err(read.violation(name, text)))
 }
 
 /// Whether `read` has seen a write that was acknowledged only after it began.

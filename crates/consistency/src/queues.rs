@@ -8,14 +8,14 @@ use serde_json::Value;
 use crate::history::{Function, History, Operation, Type};
 use crate::{Anomaly, AnomalyKind};
 
-/// At most one anomaly for each queue.
+/// For each queue, the first invented message and the first lost one.
 pub fn check_no_lost_messages(history: &History) -> Vec<Anomaly> {
-    check_each(history, |queue| queue.refuse_inventions().and_then(|()| queue.refuse_losses()))
+    check_each(history, |queue| queue.refuse_losses())
 }
 
-/// At most one anomaly for each queue.
+/// For each queue, the first invented message and the first repeated one.
 pub fn check_no_repeated_messages(history: &History) -> Vec<Anomaly> {
-    check_each(history, |queue| queue.refuse_inventions().and_then(|()| queue.refuse_repeats()))
+    check_each(history, |queue| queue.refuse_repeats())
 }
 
 fn check_each(history: &History, check: fn(&Queue<'_>) -> Result<(), Anomaly>) -> Vec<Anomaly> {
@@ -27,7 +27,16 @@ fn check_each(history: &History, check: fn(&Queue<'_>) -> Result<(), Anomaly>) -
     if !queues.values().flat_map(|queue| &queue.takes).any(|take| take.outcome == Type::Ok) {
         return vec![Anomaly::nothing_like(r#""dequeue", …"#)];
     }
-    queues.values().filter_map(|queue| check(queue).err()).collect()
+    let of_queue = |queue: &Queue<'_>| {
+        let invention = queue.refuse_inventions().err();
+        let is_news = |other: &Anomaly| {
+            let repeats = |first: &Anomaly| other.name.is_none() || other.place == first.place;
+            !invention.as_ref().is_some_and(repeats)
+        };
+        let other = check(queue).err().filter(is_news);
+        invention.into_iter().chain(other)
+    };
+    queues.values().flat_map(of_queue).collect()
 }
 
 #[derive(Default)]
@@ -75,7 +84,7 @@ impl<'a> Queue<'a> {
             return Ok(());
         };
         let text = format!("{take} gave {value}, which no enqueue could have put there");
-        Err(take.anomaly(AnomalyKind::Violation, text))
+        Err(take.violation("invented message", text))
     }
 
     fn refuse_repeats(&self) -> Result<(), Anomaly> {
@@ -92,7 +101,7 @@ impl<'a> Queue<'a> {
         let text = format!(
             "{count} of {all} messages came out again, first {value}, from {before} and from {again}"
         );
-        Err(again.anomaly(AnomalyKind::Violation, text))
+        Err(again.violation("repeated message", text))
     }
 
     /// A message is lost if it never came out, though the queue was found empty after it was acknowledged.
@@ -112,7 +121,7 @@ impl<'a> Queue<'a> {
             |take: &&&Operation| take.outcome == Type::Info && take.invoked <= empty.completed;
         let doubtful = Vec::from_iter(self.takes.iter().filter(is_doubtful));
         if doubtful.len() < lost && doubtful.iter().all(|take| take.function == Function::Dequeue) {
-            return Err(empty.anomaly(AnomalyKind::Violation, text));
+            return Err(empty.violation("lost message", text));
         }
         let text = format!(
             "{text}\n  Operations of unknown outcome may have taken them, such as {}. Print `fail` for one whose message must come back",

@@ -183,9 +183,9 @@ pub fn describe_line(line: &str) -> String {
     excerpt(&without_numbers(without_stamp(line)))
 }
 
-/// A report as signatures have it. The numbers of its place don't vary, and so they stay.
+/// A report as signatures have it.
 pub fn describe_report(report: &Report) -> String {
-    let place = report.place.as_ref().map(|place| format!(" ({})", excerpt(place)));
+    let place = report.place.as_ref().map(|place| format!(" ({})", excerpt(&place.lasting)));
     describe_line(&report.gist) + &place.unwrap_or_default()
 }
 

@@ -18,6 +18,7 @@ mod excerpt;
 mod files;
 mod findings;
 mod full_disk;
+mod functions;
 mod interruption;
 mod listed_faults;
 mod metering;

@@ -52,7 +52,7 @@ pub struct Report {
     /// The part of that which says what has happened, with no logger's prefix and no thread's name.
     pub gist: String,
     /// Where in the source, if the lines around it say so.
-    pub place: Option<String>,
+    pub place: Option<passages::SourcePlace>,
     /// A correct program can write the same bytes.
     pub is_in_doubt: bool,
     /// The path of the file that got it, if that is unlisted.

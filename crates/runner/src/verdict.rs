@@ -18,6 +18,7 @@ use crate::contract::{Contract, Jobs};
 use crate::controls::SoundDisk;
 use crate::endings::RunEnd;
 use crate::findings::{self, Finding, Symptom};
+use crate::functions::Functions;
 use crate::{Result, endings, service};
 
 pub fn judge(
@@ -80,13 +81,14 @@ pub fn judge(
 
 /// Returns what the hosts' processes did wrong, and counts in `verdict` what they were allowed.
 fn judge_hosts(
-    Evidence { scenario, resolved, draft, .. }: &Evidence<'_>,
+    Evidence { scenario, resolved, draft, inputs, source, .. }: &Evidence<'_>,
     run_end: &RunEnd,
     sound_disk: &mut SoundDisk<'_>,
     verdict: &mut Verdict,
 ) -> Result<Vec<Finding>> {
     let (world, mut findings) = (resolved.world(), Vec::new());
     let calm_since = |at| service::calm_since(world, &draft.hosts, at);
+    let functions = &Functions::new(inputs, source);
     for (host, summary) in world.hosts().zip(&draft.hosts) {
         let (plan, allowances) = (&world.plan(host), &scenario.allowances(host));
         for allowance in allowances {
@@ -94,7 +96,8 @@ fn judge_hosts(
         }
         let (is_interrupted, jobs) = (run_end.is_interrupted, Jobs::of(plan, world, &draft.hosts));
         let strict_children = scenario.has_strict_children(host);
-        let contract = Contract { host, plan, allowances, strict_children, is_interrupted, jobs };
+        let contract =
+            Contract { host, plan, allowances, strict_children, is_interrupted, jobs, functions };
         for finding in contract.judge(draft, sound_disk, &mut verdict.allowed)? {
             findings.push(crate::old_address::doubt(finding, plan, summary, world.ipv4(host)));
         }

@@ -15,10 +15,15 @@ pub struct Marks {
     site: Option<u16>,
     frames: Vec<String>,
     words: Vec<String>,
+    source_line: Option<String>,
 }
 
 impl Marks {
     pub fn of(run: &Run, failure: &Failure) -> Result<Self> {
+        Ok(Self { source_line: failure.source_line.clone(), ..Self::in_trace(run, failure)? })
+    }
+
+    fn in_trace(run: &Run, failure: &Failure) -> Result<Self> {
         if let Some((_, line)) = failure.text.split_once(PRINTED) {
             return Ok(Self { words: words_of(line.as_bytes()), ..Self::default() });
         }

@@ -164,6 +164,9 @@ pub struct Failure {
     /// The entries of its host's `allow` that would together permit it, in YAML.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub allow: Vec<String>,
+    /// The file and line that its report names. The signature lacks the line, which moves with every edit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_line: Option<String>,
 }
 
 impl Failure {
@@ -173,7 +176,16 @@ impl Failure {
         text: String,
         signature: String,
     ) -> Self {
-        Self { host, at_ns, text, signature, undecided: false, follows: None, allow: Vec::new() }
+        Self {
+            host,
+            at_ns,
+            text,
+            signature,
+            undecided: false,
+            follows: None,
+            allow: Vec::new(),
+            source_line: None,
+        }
     }
 
     /// The same as a doubt. Its signature says so too, or it would be grouped with what is sure.

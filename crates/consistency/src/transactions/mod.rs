@@ -78,7 +78,9 @@ fn describe_cycle(
     if length > SHOWN_TRANSACTIONS {
         write!(text, "\n  and so on, for {} more", length - SHOWN_TRANSACTIONS).ok();
     }
-    versions.anomaly_among(cycle.iter().map(|link| link.0), AnomalyKind::Violation, text)
+    versions
+        .anomaly_among(cycle.iter().map(|link| link.0), AnomalyKind::Violation, text)
+        .named(&name)
 }
 
 /// Returns Adya's or Elle's name for the cycle.

@@ -66,7 +66,9 @@ pub fn find_order(
         };
         let involved =
             tried.iter().filter_map(|&slot| dependencies.transaction(part.names[slot as usize]));
-        return Err(versions.anomaly(kind, problem.into(), &Vec::from_iter(involved)));
+        let anomaly = versions.anomaly(kind, problem.into(), &Vec::from_iter(involved));
+        let name = (kind == AnomalyKind::Violation).then(|| "overlapping writers".into());
+        return Err(Anomaly { name, ..anomaly });
     }
     Ok(())
 }

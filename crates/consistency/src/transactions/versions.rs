@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::Isolation;
 use crate::history::{Function, History, Operation, Type};
 use crate::step::{Atom, Step, end_of};
-use crate::{Anomaly, AnomalyKind};
+use crate::{Anomaly, AnomalyKind, UNWRITTEN};
 
 /// A place in [`Versions::transactions`].
 pub type Transaction = u32;
@@ -101,7 +101,7 @@ impl<'a> Versions<'a> {
         text: String,
     ) -> Anomaly {
         let places = transactions.into_iter().map(|number| self.operation(number).place());
-        Anomaly { kind, place: places.max_by_key(|&(_, at)| at), text }
+        Anomaly { kind, name: None, place: places.max_by_key(|&(_, at)| at), text }
     }
 
     /// The `problem` calls the `transactions` T1, T2 and so on.
@@ -117,8 +117,13 @@ impl<'a> Versions<'a> {
         self.anomaly_among(transactions.iter().copied(), kind, text)
     }
 
-    fn violation(&self, problem: String, transactions: &[Transaction]) -> Result<(), Anomaly> {
-        Err(self.anomaly(AnomalyKind::Violation, problem, transactions))
+    fn violation(
+        &self,
+        name: &str,
+        problem: String,
+        transactions: &[Transaction],
+    ) -> Result<(), Anomaly> {
+        Err(self.anomaly(AnomalyKind::Violation, problem, transactions).named(name))
     }
 
     fn add(&mut self, operation: &'a Operation) -> Result<(), Anomaly> {
@@ -190,6 +195,7 @@ impl<'a> Versions<'a> {
             if others.split_off_last() != Some(self.append(append).value) {
                 let append = self.describe_append(append);
                 return self.violation(
+                    "internal inconsistency",
                     format!("T1 did not read its own {append} where it had put it"),
                     &[reader],
                 );
@@ -202,7 +208,7 @@ impl<'a> Versions<'a> {
             let problem = format!(
                 "two reads of key {key} disagree: T1's begins with {old}, and T2's with {new}"
             );
-            return self.violation(problem, &[longest_reader, reader]);
+            return self.violation("incompatible order", problem, &[longest_reader, reader]);
         }
         let list = &mut self.lists[list as usize];
         if elements.len() > longest_read.len() {
@@ -236,28 +242,34 @@ impl<'a> Versions<'a> {
         let by_value = self.appends_by_value(&self.lists[list])?;
         let List { key, longest_read, .. } = self.lists[list];
         for (place, value) in longest_read.iter().enumerate() {
-            let wrong = |problem: &str, writer: Option<Transaction>| {
+            let wrong = |name: &str, problem: &str, writer: Option<Transaction>| {
                 let involved = [self.lists[list].first_reader_of(place)].into_iter().chain(writer);
                 self.violation(
+                    name,
                     format!("T1 read {value} at key {key}{problem}"),
                     &Vec::from_iter(involved),
                 )
             };
             let Some(&append) = by_value.get(value) else {
-                return wrong(", which nobody appended", None);
+                return wrong(UNWRITTEN, ", which nobody appended", None);
             };
             let Append { writer, previous, is_read, .. } = *self.append(append);
             if self.operation(writer).outcome == Type::Fail {
-                return wrong(" from T2, which failed (G1a)", Some(writer));
+                return wrong("G1a", " from T2, which failed (G1a)", Some(writer));
             } else if is_read {
-                return wrong(" twice, and T2 appended it once", Some(writer));
+                return wrong("duplicate element", " twice, and T2 appended it once", Some(writer));
             } else if previous.is_some_and(|previous| !self.append(previous).is_read) {
-                return wrong(", and not before it what T2 had appended first", Some(writer));
+                return wrong(
+                    "reordered appends",
+                    ", and not before it what T2 had appended first",
+                    Some(writer),
+                );
             } else if previous.is_none()
                 && let Some(&before) = self.lists[list].order.last()
                 && !self.append(before).is_writers_last
             {
                 return wrong(
+                    "G0",
                     ", which came between two appends of T2's (G0)",
                     Some(self.writer(before)),
                 );
@@ -276,13 +288,13 @@ impl<'a> Versions<'a> {
             let Append { writer, is_writers_last, .. } = *self.append(last);
             if writer == reader {
                 let problem = format!("T1 read its own {} too early", self.describe_append(last));
-                return self.violation(problem, &[reader]);
+                return self.violation("future read", problem, &[reader]);
             } else if !is_writers_last {
                 let problem = format!(
                     "T1 read T2's {}, and not its next one (G1b)",
                     self.describe_append(last)
                 );
-                return self.violation(problem, &[reader, writer]);
+                return self.violation("G1b", problem, &[reader, writer]);
             }
         }
         Ok(())

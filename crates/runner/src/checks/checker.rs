@@ -111,7 +111,7 @@ fn run_within(
         let text = format!(
             "the checker could not be shown all of {path:?}, in a bind of the project: have it name what it needs there"
         );
-        return Ok(Some(Anomaly { kind: AnomalyKind::Undecided, place: None, text }));
+        return Ok(Some(Anomaly { kind: AnomalyKind::Undecided, name: None, place: None, text }));
     }
     let lacking = copies.record_inputs(&opened, checker, evidence)?;
     let had_room = waited? && had_room && copies.has_room();
@@ -151,7 +151,7 @@ fn run_within(
         (Some(text), _) => Some((AnomalyKind::Violation, text)),
         (None, _) => lack.map(|text| (AnomalyKind::Undecided, text)),
     };
-    Ok(found.map(|(kind, text)| Anomaly { kind, place: None, text }))
+    Ok(found.map(|(kind, text)| Anomaly { kind, name: None, place: None, text }))
 }
 
 fn history_of(

@@ -40,6 +40,7 @@ pub fn read<'a>(
             );
             return Ok(Err(Anomaly {
                 kind: AnomalyKind::Undecided,
+                name: None,
                 place: Some((host, at)),
                 text,
             }));

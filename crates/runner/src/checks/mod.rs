@@ -82,9 +82,10 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         let text = format!("check `{}`: {problem}", check.name);
         Failure::new(host.map(|host| world.name(host).into()), at_ns, text, check.signature())
     };
-    let of_anomaly = |Anomaly { kind, place, text }| {
+    let of_anomaly = |Anomaly { kind, name, place, text }| {
         let (host, at) = place.unzip();
-        let failure = failure(host, at, text);
+        let mut failure = failure(host, at, text);
+        failure.signature.extend(name.map(|name| format!(": {name}")));
         if kind == AnomalyKind::Undecided { failure.undecided() } else { failure }
     };
     if let Requirement::Checker(checker) = &check.requirement {

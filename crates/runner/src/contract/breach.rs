@@ -11,6 +11,7 @@ use tidelock_trace::Failure;
 use super::judgement::Doubt;
 use super::unlisted::{self, Unlisted};
 use super::{Contract, Ending, Role};
+use crate::Result;
 use crate::cause::{self, LAST_MOMENT};
 use crate::checks::excerpt;
 use crate::endings::wrong_state;
@@ -61,16 +62,16 @@ pub fn describe(
     contract: &Contract<'_>,
     ends: Vec<BadEnd<'_>>,
     mut reports: Vec<BadReport<'_>>,
-) -> Vec<Finding> {
+) -> Result<Vec<Finding>> {
     let of_ends = ends.into_iter().map(|end| {
         let [said, filed] =
             [false, true].map(|is_filed| take_dying_reports(&end.ending, &mut reports, is_filed));
-        let mut finding = describe_end(contract, &end, &said);
+        let mut finding = describe_end(contract, &end, &said)?;
         let is_sure = said.iter().any(|bad| bad.excusing_file.is_none());
         finding.failure = unlisted::add_to_end(finding.failure, &end.unlisted, &filed, is_sure);
-        finding
+        Ok(finding)
     });
-    let mut all = Vec::from_iter(of_ends);
+    let mut all = of_ends.collect::<Result<Vec<_>>>()?;
     let mut entries = BTreeMap::<_, BTreeSet<String>>::new();
     reports.retain(|BadReport { report, entry, .. }| {
         let alike = entries
@@ -81,7 +82,7 @@ pub fn describe(
     });
     all.extend(reports.iter().map(|report| describe_report(contract, report)));
     all.iter_mut().for_each(|finding| finding.failure.host = Some(contract.plan.name.clone()));
-    without_repeats(all)
+    Ok(without_repeats(all))
 }
 
 /// The last report of the service's last second, and the lines of that kind that came with it, such as
@@ -110,7 +111,11 @@ fn take_dying_reports<'a>(
     reports.extract_if(.., came_with_it).collect()
 }
 
-fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<'_>]) -> Finding {
+fn describe_end(
+    contract: &Contract<'_>,
+    bad: &BadEnd<'_>,
+    reports: &[BadReport<'_>],
+) -> Result<Finding> {
     let Ending { id, place, role, end } = bad.ending;
     let mut lines = reports.iter().map(|bad| bad.report);
     let reason = lines.clone().find(|report| report.place.is_some()).or(lines.next_back());
@@ -125,12 +130,15 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     let fatal_line = fatal_line.or_else(|| cause::fatal_line(bad.last_words, id, end));
     // What it has said of the disk is not why it is blamed.
     let of_control = if let Objection::Unprovoked(line) = bad.objection { line } else { None };
+    let source_place = reason.and_then(|report| report.place.as_ref());
     let reason =
         reason.map(cause::describe_report).or(of_control.or(fatal_line).map(cause::describe_line));
 
     let service = cause::service_name(&contract.plan.name, &end.program);
     let mut signature = format!("{service}: {}", FinalState::from(end.status));
-    signature.extend(cause::own_frame(&end.backtrace).map(|frame| format!(" at {frame}")));
+    if let Some(frame) = cause::own_frame(&end.backtrace) {
+        write!(signature, " {}", contract.functions.describe(contract.plan, frame)?).ok();
+    }
     signature.extend(reason.map(|reason| format!(": {reason}")));
 
     let mut text = headline(bad);
@@ -153,7 +161,9 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
         Role::Descendant { doubt, .. } => doubt != Some(Doubt::Collected),
         Role::Child => false,
     };
-    let mut failure = Failure { allow, ..Failure::new(None, Some(end.at), text, signature) };
+    let source_line = source_place.map(|place| excerpt(&place.to_string()));
+    let mut failure =
+        Failure { allow, source_line, ..Failure::new(None, Some(end.at), text, signature) };
     if end.may_fit_budget {
         failure = failure.undecided();
         failure.text +=
@@ -171,7 +181,7 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
         failure = failure.undecided();
         write!(failure.text, "\n  that could not be decided: {doubt}").ok();
     }
-    Finding {
+    Ok(Finding {
         failure,
         service: place.map(|place| (contract.host, place)),
         symptom: match end.status {
@@ -179,7 +189,7 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
             _ => Symptom::Defect,
         },
         leaves_service_down: stays_down && !end.is_restarted && !bad.ending.follows_disk_error(),
-    }
+    })
 }
 
 fn explain(doubt: Doubt) -> &'static str {
@@ -230,7 +240,9 @@ fn describe_report(
     };
     let text = format!("{program}.{process} reported: {}", excerpt(line.trim()));
     let allow = vec![entry.to_string()];
-    let mut failure = Failure { allow, ..Failure::new(None, Some(*at), text, signature) };
+    let source_line = report.place.as_ref().map(|place| excerpt(&place.to_string()));
+    let mut failure =
+        Failure { allow, source_line, ..Failure::new(None, Some(*at), text, signature) };
     if let Some(file) = &report.unlisted {
         failure = unlisted::ask(failure, "that line may be data", file);
     } else if let Some(file) = excusing_file {

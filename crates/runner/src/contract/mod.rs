@@ -26,6 +26,7 @@ use self::judgement::Judgement;
 use self::unlisted::Unlisted;
 use crate::controls::SoundDisk;
 use crate::findings::Finding;
+use crate::functions::Functions;
 use crate::transcript::Transcript;
 use crate::{Result, cause};
 
@@ -38,6 +39,7 @@ pub struct Contract<'a> {
     /// The run was cut short, so nobody is blamed for a restart that was still to come.
     pub is_interrupted: bool,
     pub jobs: Jobs,
+    pub functions: &'a Functions<'a>,
 }
 
 /// An end that followed an error of the disk, but comes without that too.
@@ -111,7 +113,7 @@ impl Contract<'_> {
                 bad_reports.push(BadReport::new(report, facts, excusing_file));
             }
         });
-        Ok(breach::describe(self, bad_ends, bad_reports))
+        breach::describe(self, bad_ends, bad_reports)
     }
 
     fn conduct<'a>(&'a self, draft: &'a Draft) -> Result<Conduct<'a>> {

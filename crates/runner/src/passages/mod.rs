@@ -1,6 +1,7 @@
 //! Finds the reports in a passage that a host has recorded, by the [table](tidelock_scenario::reports).
 
 mod chains;
+mod place;
 mod text;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,6 +15,7 @@ use tidelock_scenario::reports::{
 
 pub use self::chains::{Catchers, reasons_of_groups};
 use self::chains::{Chains, is_system_error};
+pub use self::place::SourcePlace;
 pub use self::text::plain;
 use self::text::{lines_of, unwrapped, without_chatter};
 
@@ -31,7 +33,7 @@ pub struct Found {
     pub kind: &'static ReportKind,
     pub line: String,
     pub gist: String,
-    pub place: Option<String>,
+    pub place: Option<SourcePlace>,
     /// It says that an exception has ended something, but not which.
     pub lacks_exception: bool,
     /// A correct program can write the same bytes.
@@ -244,7 +246,7 @@ impl Passage<'_> {
             kind,
             line,
             gist,
-            place: self.place_near(number),
+            place: SourcePlace::near(self.lines, number),
             lacks_exception: false,
             is_in_doubt: matches!(kind.reading, Reading::Outermost | Reading::Doubtful),
         })
@@ -314,7 +316,8 @@ impl Passage<'_> {
             {
                 let reason = reasons.get(&number).copied();
                 found.complete_with(reason.map_or(exception, |reason| trimmed(self.lines[reason])));
-                reports.push(Found { place: self.place_near(reason.unwrap_or(number)), ..found });
+                let place = SourcePlace::near(self.lines, reason.unwrap_or(number));
+                reports.push(Found { place, ..found });
             }
         }
         let silent = waiting.pop_front().or(outermost).and_then(|heading| self.found_at(heading));
@@ -332,31 +335,6 @@ impl Passage<'_> {
         let stack = stack.take_while(|line| is_indented(line) || line.starts_with(CAUSE));
         let causes = stack.filter_map(|line| line.strip_prefix(CAUSE));
         causes.chain([exception]).any(is_system_error)
-    }
-
-    /// Where in the source the report on this line arose: as the line says, or the frames before or after it.
-    fn place_near(&self, number: usize) -> Option<String> {
-        static PATTERNS: LazyLock<[Regex; 3]> = LazyLock::new(|| {
-            let own = r"panicked at (\S+:\d+)|(\S+:\d+): (?:.*: Assertion|runtime error)";
-            let before = r#"^[ |]*File (".*", line \d+)"#;
-            let after = r"^\s+at (.*?)(?: \{)?$|^\t(/\S+\.go:\d+)";
-            [own, before, after].map(compile)
-        });
-        let [own, before, after] = &*PATTERNS;
-        let find = |pattern: &Regex, line: &str| {
-            Some(pattern.captures(line)?.iter().skip(1).flatten().next()?.as_str().to_owned())
-        };
-        let is_foreign = |place: &str| {
-            ["java.", "jdk."].iter().any(|start| place.starts_with(start))
-                || ["node:", "/src/runtime/", "/src/net/http/"]
-                    .iter()
-                    .any(|part| place.contains(part))
-        };
-        let mut earlier = self.lines[..number].iter().rev().take_while(|line| is_indented(line));
-        let later = self.lines[number + 1..].iter().filter_map(|line| find(after, line));
-        find(own, self.lines[number])
-            .or_else(|| earlier.find_map(|line| find(before, line)))
-            .or_else(|| later.into_iter().find(|place| !is_foreign(place)))
     }
 }
 

@@ -1,0 +1,234 @@
+//! Names a frame of a backtrace in words that a rebuild keeps: its function, and what it was doing there.
+//!
+//! The name comes from the file's DWARF, which knows inlined functions, or else from its symbols. A function of a
+//! stripped file is named by a hash of its instructions' kinds, which lasts until that function is changed.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use gimli::{BaseAddresses, CieOrFde, EhFrame, EndianSlice, LittleEndian, UnwindSection};
+use iced_x86::{
+    Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, OpAccess,
+};
+use object::read::elf::ElfFile64;
+use object::{
+    Object, ObjectSection, ObjectSymbol, ObjectSymbolTable, RelocationTarget, SymbolKind,
+};
+use regex::Regex;
+use tidelock_inputs::{Fact, Hash, Inputs, Name, Source};
+use tidelock_protocol::lower::Question;
+use tidelock_protocol::world::HostPlan;
+use tidelock_scenario::antithesis::View;
+use tidelock_scenario::without_numbers;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Result;
+use crate::checks::excerpt;
+
+/// Inlined functions of the standard libraries say nothing of which bug it is.
+const STANDARD: [&str; 8] =
+    ["core::", "std::", "alloc::", "<core::", "<std::", "<alloc::", "__", "_mm"];
+/// A compressed section that claims to grow by more than this is not unpacked.
+const MAX_COMPRESSION: u64 = 100;
+
+type Elf<'a> = ElfFile64<'a, object::LittleEndian>;
+
+/// The functions of the files that one run has read.
+pub struct Functions<'a> {
+    inputs: &'a Inputs,
+    source: &'a Source,
+    /// By file and address, since many hosts may crash in one place.
+    known: RefCell<BTreeMap<(Hash, u64), Option<Place>>>,
+}
+
+#[derive(Clone)]
+struct Place {
+    function: String,
+    activity: Option<String>,
+}
+
+impl<'a> Functions<'a> {
+    pub fn new(inputs: &'a Inputs, source: &'a Source) -> Self {
+        Self { inputs, source, known: RefCell::default() }
+    }
+
+    /// Returns words such as `in append (db), calling abort` for a `frame` such as `/scenario/db+0x12a6`. They are
+    /// `at` that frame if its file is none of the run's inputs, or has no function there.
+    pub fn describe(&self, plan: &HostPlan, frame: &str) -> Result<String> {
+        let unnamed = || Ok(format!("at {frame}"));
+        let Some((path, address)) = frame.rsplit_once("+0x") else { return unnamed() };
+        let (Ok(address), Some((input, hash))) =
+            (u64::from_str_radix(address, 16), self.input_at(plan, path))
+        else {
+            return unnamed();
+        };
+        let mut known = self.known.borrow_mut();
+        if !known.contains_key(&(hash, address)) {
+            known.insert((hash, address), place_in(&self.source.read(&input, hash)?, address));
+        }
+        let Some(Place { function, activity }) = &known[&(hash, address)] else { return unnamed() };
+        // The name of a library or of a test often has a version or a hash.
+        let file = without_numbers(path.rsplit('/').next().unwrap_or(path));
+        let activity = activity.as_ref().map(|activity| format!(", {}", excerpt(activity)));
+        Ok(format!("in {} ({file}){}", excerpt(function), activity.unwrap_or_default()))
+    }
+
+    /// Only a file whose content the run lists will do, since a replay has no other.
+    fn input_at(&self, plan: &HostPlan, path: &str) -> Option<(Name, Hash)> {
+        let (lower, mut listing) =
+            (View::planned(plan.clone()).lower_path(path)?, self.inputs.listing());
+        let (input, _) = listing.follow(self.source, Path::new(&lower)).ok()?;
+        match listing.get(Question::Content, &input)? {
+            &Fact::Blake3(hash) => Some((input, hash)),
+            _ => None,
+        }
+    }
+}
+
+fn place_in(file: &[u8], address: u64) -> Option<Place> {
+    let elf = &Elf::parse(file).ok()?;
+    let (code, function) = match symbol_at(elf, address) {
+        Some((code, name)) => (code, inlined_at(elf, address).unwrap_or(name)),
+        None => shape_at(elf, address)?,
+    };
+    let instruction = instructions(elf, code).find(|instruction| address < instruction.next_ip());
+    let activity = instruction.and_then(|instruction| activity_of(elf, &instruction));
+    Some(Place { function, activity })
+}
+
+/// Returns the code and the name of the function that has `address`.
+fn symbol_at(elf: &Elf<'_>, address: u64) -> Option<(Range<u64>, String)> {
+    let mut symbols = elf.symbols().chain(elf.dynamic_symbols());
+    symbols.find_map(|symbol| {
+        let code = symbol.address()..symbol.address().checked_add(symbol.size())?;
+        let is_it = symbol.kind() == SymbolKind::Text && code.contains(&address);
+        Some((code, plain_name(is_it.then(|| symbol.name())?.ok()?)))
+    })
+}
+
+/// Returns the name as in the source, without what a compiler adds to a copy or a part of the function.
+fn plain_name(symbol: &str) -> String {
+    static SUFFIX: LazyLock<Regex> = LazyLock::new(|| {
+        let kinds = "cold|part|isra|constprop|lto_priv|localalias|llvm|__uniq|specialized";
+        Regex::new(&format!(r"(\.({kinds}|[0-9]+))+$")).expect("valid")
+    });
+    addr2line::demangle_auto(SUFFIX.replace(symbol, ""), None).into()
+}
+
+/// Returns the innermost function of the program's own at `address`, whether or not it was inlined.
+fn inlined_at(elf: &Elf<'_>, address: u64) -> Option<String> {
+    let load = |id: gimli::SectionId| {
+        let packed = elf.section_by_name(id.name())?.compressed_data().ok()?;
+        let is_modest = packed.uncompressed_size / MAX_COMPRESSION <= packed.data.len() as u64;
+        is_modest.then(|| packed.decompress().ok())?
+    };
+    let sections =
+        gimli::DwarfSections::<Cow<'_, [u8]>>::load(|id| Ok::<_, ()>(load(id).unwrap_or_default()));
+    let sections = sections.ok()?;
+    let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
+    let context = addr2line::Context::from_dwarf(dwarf).ok()?;
+    let mut frames = context.find_frames(address).skip_all_loads().ok()?;
+    while let Some(frame) = frames.next().ok()? {
+        let name = plain_name(&frame.function?.raw_name().ok()?);
+        if !STANDARD.iter().any(|start| name.starts_with(start)) {
+            return Some(name);
+        }
+    }
+    None
+}
+
+/// Returns the code that the unwinding table has for `address`, and a name for it, unless another function has its shape.
+fn shape_at(elf: &Elf<'_>, address: u64) -> Option<(Range<u64>, String)> {
+    let section = elf.section_by_name(".eh_frame")?;
+    let (table, bases) = (
+        EhFrame::new(section.data().ok()?, LittleEndian),
+        BaseAddresses::default().set_eh_frame(section.address()),
+    );
+    let (mut entries, mut functions) = (table.entries(&bases), Vec::new());
+    while let Some(entry) = entries.next().ok()? {
+        if let CieOrFde::Fde(partial) = entry {
+            let function = partial.parse(EhFrame::cie_from_offset).ok()?;
+            functions.push(function.initial_address()..function.end_address());
+        }
+    }
+    let shape = |code: &Range<u64>| {
+        let kinds = instructions(elf, code.clone()).map(|one| format!("{:?}", one.code()));
+        kinds.fold(0, |hash, kind| xxh3_64_with_seed(kind.as_bytes(), hash)) as u32
+    };
+    let length = |code: &Range<u64>| code.end.wrapping_sub(code.start);
+    let own = functions.iter().find(|code| code.contains(&address))?;
+    let own_shape = shape(own);
+    let mut others = functions.iter().filter(|&other| other != own && length(other) == length(own));
+    let is_unique = others.all(|other| shape(other) != own_shape);
+    is_unique.then(|| (own.clone(), format!("the unnamed function {own_shape:08x}")))
+}
+
+/// Returns the instructions that begin within `code`, as far as its section goes.
+fn instructions<'a>(
+    elf: &Elf<'a>,
+    code: Range<u64>,
+) -> impl Iterator<Item = Instruction> + use<'a> {
+    let bytes = elf.sections().filter(|section| section.address() > 0).find_map(|section| {
+        let start = usize::try_from(code.start.checked_sub(section.address())?).ok()?;
+        section.data().ok()?.get(start..).filter(|rest| !rest.is_empty())
+    });
+    let decoder = Decoder::with_ip(64, bytes.unwrap_or_default(), code.start, DecoderOptions::NONE);
+    decoder.into_iter().take_while(move |instruction| instruction.ip() < code.end)
+}
+
+/// Tells apart the crashes of one function, by nothing that moves when the function is edited.
+fn activity_of(elf: &Elf<'_>, instruction: &Instruction) -> Option<String> {
+    match instruction.flow_control() {
+        FlowControl::Call if instruction.is_call_near() => {
+            let target = instruction.near_branch_target();
+            // A stub of the linker's may begin with `endbr64`, and then jumps through a slot.
+            let through_stub = || {
+                let mut stub = instructions(elf, target..target.saturating_add(5));
+                import_of(elf, &stub.find(Instruction::is_jmp_near_indirect)?)
+            };
+            let callee = symbol_at(elf, target).map(|(_, name)| name).or_else(through_stub);
+            Some(format!("calling {}", callee.as_deref().unwrap_or("a function")))
+        }
+        FlowControl::IndirectCall => Some(format!(
+            "calling {}",
+            import_of(elf, instruction).as_deref().unwrap_or("a pointer")
+        )),
+        _ => {
+            let mut factory = InstructionInfoFactory::new();
+            let accesses = factory.info(instruction).used_memory();
+            let only_reads = accesses
+                .iter()
+                .all(|memory| matches!(memory.access(), OpAccess::Read | OpAccess::CondRead));
+            (!accesses.is_empty()).then(|| if only_reads { "reading" } else { "writing" }.into())
+        }
+    }
+}
+
+/// Returns the name that the dynamic linker puts into the slot through which `instruction` goes.
+fn import_of(elf: &Elf<'_>, instruction: &Instruction) -> Option<String> {
+    let slot =
+        instruction.is_ip_rel_memory_operand().then(|| instruction.ip_rel_memory_address())?;
+    let (_, relocation) = elf.dynamic_relocations()?.find(|&(place, _)| place == slot)?;
+    match relocation.target() {
+        RelocationTarget::Symbol(index) => {
+            Some(plain_name(elf.dynamic_symbol_table()?.symbol_by_index(index).ok()?.name().ok()?))
+        }
+        _ => symbol_at(elf, relocation.addend() as u64).map(|(_, name)| name),
+    }
+}
+
+#[test]
+fn a_name_loses_what_the_compiler_has_added() {
+    for (symbol, name) in [
+        ("append.constprop.0.isra.0.cold", "append"),
+        ("main.(*Log).Append", "main.(*Log).Append"),
+        ("_ZN3Log6appendEi.part.0", "Log::append(int)"),
+        ("_ZN2db3log6append17h0123456789abcdefE.llvm.42", "db::log::append"),
+    ] {
+        assert_eq!(plain_name(symbol), name);
+    }
+}

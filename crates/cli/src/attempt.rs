@@ -8,15 +8,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tidelock_hunt::verdicts;
 use tidelock_protocol::Instant;
 use tidelock_runner::{Finished, Options, PackMode, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Counted, Durability, Failure, Outcome, Verdict};
 
+use crate::attendant;
 use crate::error::{Error, Exit, Result};
 use crate::output::note;
-use crate::{attendant, verdicts};
 
 /// Of failures, spinners and other notes, this many of each are shown.
 const LISTED: usize = 10;

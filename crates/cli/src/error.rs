@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anstyle::{AnsiColor, Style};
+use tidelock_hunt::Status;
 use tidelock_untrusted::Escaped;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -20,6 +21,17 @@ pub enum Exit {
     Stopped = 3,
     /// This machine failed, or we gave up.
     NoResult = 4,
+}
+
+impl From<Status> for Exit {
+    fn from(status: Status) -> Self {
+        match status {
+            Status::Passed => Self::Passed,
+            Status::Failed => Self::Failed,
+            Status::Stopped => Self::Stopped,
+            Status::NoResult => Self::NoResult,
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -20,7 +20,6 @@ mod python;
 mod sweeping;
 mod terminal;
 mod variants;
-mod verdicts;
 
 use std::sync::LazyLock;
 

@@ -1,14 +1,19 @@
-//! Which run to make next in search of a failure, and what the results say of a fix.
+//! Which run to make next in search of a failure, and what the results of many runs say.
 //!
 //! Nothing here runs or stores anything: a sweep's submitter and workers do. A [`Strategy`] is shown
 //! each result and names further runs, each of which replays from nothing. All that it knows comes
 //! from the results, so a hunt goes on from its store alone. `docs/hunting.md` has the rest.
 
+pub mod budget;
 mod exposure;
+pub mod findings;
 mod fresh;
 mod like;
 mod odds;
 mod search;
+mod tally;
+pub mod tested;
+pub mod verdicts;
 
 use tidelock_runner::Moment;
 use tidelock_sweep::{Choice, RunName};
@@ -18,6 +23,18 @@ pub use crate::fresh::FreshSeeds;
 pub use crate::like::Like;
 pub use crate::odds::{Comparison, Rate};
 pub use crate::search::Search;
+pub use crate::tally::{Goal, Tally};
+
+/// What the runs of a hunt or a sweep come to as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Passed,
+    Failed,
+    /// No run failed, but a named error has stopped one.
+    Stopped,
+    /// No run failed or was stopped, but one has no result.
+    NoResult,
+}
 
 pub trait Strategy {
     /// Whether a run that is found in the store counts as one of this hunt's.

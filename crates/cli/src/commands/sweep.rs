@@ -144,7 +144,7 @@ impl Sweep {
         let Settled { survey, policy, refusal } = submitter.settle().await?;
         let (survey, policy) = (&survey, &policy);
         let unmet = findings::Unmet::of(survey.values(), refusal.is_some());
-        let exit = findings::exit(survey.values(), policy, unmet.is_failure());
+        let exit = findings::status_of_all(survey.values(), policy, unmet.is_failure()).into();
         let summary = findings::summary(&session.sweep, survey, policy, &unmet);
         let problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
         self.junit.write(&session.sweep, &|| Box::new(survey.values()), policy, &problems)?;

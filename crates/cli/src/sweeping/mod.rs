@@ -1,13 +1,11 @@
 //! What the commands for sweeps share: the runtime, a worker's options, and how seeds are shown.
 
 mod address;
-pub mod findings;
 mod junit;
 #[cfg(feature = "fleet")]
 pub mod metrics;
 mod other_build;
 mod session;
-pub mod tested;
 
 use std::future::Future;
 use std::num::NonZeroUsize;
@@ -17,6 +15,8 @@ use tidelock_sweep::{PackMode, Parallelism};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+
+pub use tidelock_hunt::{findings, tested};
 
 pub use self::address::StoreAddress;
 pub use self::junit::Junit;

@@ -7,13 +7,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Baseline, FreshSeeds, Like, OldTrial, Strategy};
+use tidelock_hunt::{Baseline, FreshSeeds, Goal, Like, OldTrial, Strategy};
 use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of, first_strikes};
 use tidelock_scenario::Course;
 use tidelock_sweep::RunName;
 use tidelock_trace::{Durability, Manifest, Outcome};
 
-use super::tally::Goal;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::output::note;

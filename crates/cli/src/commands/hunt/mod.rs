@@ -1,6 +1,4 @@
 mod before;
-mod budget;
-mod tally;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -9,12 +7,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{FreshSeeds, Like, Search, Strategy};
+use tidelock_hunt::{FreshSeeds, Goal, Like, Search, Strategy, Tally, budget};
 use tidelock_scenario::{Course, Scenario};
 use tidelock_sweep::{Policy, Proposal, Settled, Submitter};
 
 use self::before::Trials;
-use self::tally::{Goal, Tally};
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::{
@@ -137,7 +134,11 @@ impl Hunt {
                 "{}\nnot shown: the runs that are left out may be failures",
                 tally.summary()
             ),
-            false => format!("{}\n{}", tally.summary(), tally.compared_with(before.as_ref(), exit)),
+            false => format!(
+                "{}\n{}",
+                tally.summary(),
+                tally.compared_with(before.as_ref(), exit == Exit::Passed)
+            ),
         };
         // A rebuilt program may show the same bug under another signature.
         if tally.has_found_only_others() {
@@ -175,7 +176,7 @@ impl Hunt {
     ) -> Result<(Exit, Tally)> {
         let session = self.session.open(Some(proposal), false).await?;
         let (sweep, workers) = (&session.sweep, session.workers().await?);
-        let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone()));
+        let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone(), note));
         let local_runner = session.runner().await?;
         let mut submitter =
             Submitter::guided(sweep, workers, local_runner, self.policy(), &tally).await?;
@@ -201,7 +202,7 @@ impl Hunt {
         let (runs, problems) =
             (tally.runs_in(&survey), Vec::from_iter(refusal.iter().map(ToString::to_string)));
         self.junit.write(sweep, &|| Box::new(runs.iter().cloned()), &self.policy(), &problems)?;
-        Ok((unless_refused(tally.conclude(&runs), refusal), tally))
+        Ok((unless_refused(tally.conclude(&runs).into(), refusal), tally))
     }
 }
 

@@ -14,8 +14,8 @@ use tidelock_sweep::{History, Policy, RunName, RunResult, Seeds, State, Survey, 
 use tidelock_trace::{Digest, Outcome};
 use tidelock_untrusted::Escaped;
 
-use super::tested;
-use crate::error::Exit;
+use crate::Status;
+use crate::tested;
 use crate::verdicts;
 
 /// One word for where a seed stands.
@@ -323,29 +323,29 @@ pub fn is_complete(history: &History, policy: &Policy) -> bool {
         && history.given_up(policy).is_none()
 }
 
-/// The exit status for these runs, of a sweep or of a hunt. `has_unmet_assertion` is about them all.
-pub fn exit(
+/// What these runs come to, of a sweep or of a hunt. `has_unmet_assertion` is about them all.
+pub fn status_of_all(
     runs: impl Iterator<Item = Arc<History>>,
     policy: &Policy,
     has_unmet_assertion: bool,
-) -> Exit {
+) -> Status {
     let (mut has_stopped, mut are_complete) = (false, None);
     for run in runs {
         if has_only_stopped(&run) {
             has_stopped = true;
         } else if run.has_failed() {
-            return Exit::Failed;
+            return Status::Failed;
         }
         *are_complete.get_or_insert(true) &= is_complete(&run, policy);
     }
     if has_stopped {
-        Exit::Stopped
+        Status::Stopped
     } else if are_complete != Some(true) {
-        Exit::NoResult
+        Status::NoResult
     } else if has_unmet_assertion {
-        Exit::Failed
+        Status::Failed
     } else {
-        Exit::Passed
+        Status::Passed
     }
 }
 

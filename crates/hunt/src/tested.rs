@@ -10,7 +10,7 @@ use tidelock_runner::{fault_of_claim, is_about_input};
 use tidelock_sweep::History;
 use tidelock_untrusted::Escaped;
 
-use super::findings::result_of;
+use crate::findings::result_of;
 
 /// A summary names so many of the assertions that were reached least often.
 const SHOWN_ASSERTIONS: usize = 10;

@@ -5,17 +5,16 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::{Baseline, Comparison, Kinds, Rate, Strategy};
 use regex::Regex;
-use tidelock_hunt::{Baseline, Comparison, Kinds, Rate, Strategy};
 use tidelock_report::Tested;
 use tidelock_sweep::{Choice, Guide, History, Policy, RunName, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 
-use super::budget::{Budget, Meter};
-use crate::error::Exit;
-use crate::output::note;
-use crate::sweeping::findings::{self, Unmet};
-use crate::sweeping::tested;
+use crate::Status;
+use crate::budget::{Budget, Meter};
+use crate::findings::{self, Unmet};
+use crate::tested;
 
 /// Short runs are stored together, until they have cost about this much.
 const JOB_COST: Duration = Duration::from_millis(100);
@@ -55,6 +54,8 @@ pub struct Tally {
     sweep: Sweep,
     totals: Totals,
     lost_in_a_row: u64,
+    /// Is told of each new cause at once.
+    announce: fn(String),
 }
 
 #[derive(Default)]
@@ -87,7 +88,13 @@ struct Find {
 }
 
 impl Tally {
-    pub fn new(goal: Goal, policy: Policy, strategy: Box<dyn Strategy>, sweep: Sweep) -> Self {
+    pub fn new(
+        goal: Goal,
+        policy: Policy,
+        strategy: Box<dyn Strategy>,
+        sweep: Sweep,
+        announce: fn(String),
+    ) -> Self {
         Self {
             budget: Budget::new(goal.core_time, goal.runs),
             meter: None,
@@ -99,6 +106,7 @@ impl Tally {
             sweep,
             totals: Totals::default(),
             lost_in_a_row: 0,
+            announce,
         }
     }
 
@@ -112,9 +120,9 @@ impl Tally {
         self.budget.allowance()
     }
 
-    pub fn compared_with(&self, before: Option<&Baseline>, exit: Exit) -> Comparison {
+    pub fn compared_with(&self, before: Option<&Baseline>, has_passed: bool) -> Comparison {
         let Totals { rate: now, failed_otherwise, undecided, .. } = self.totals;
-        let (lost, has_passed) = (self.without_result(), exit == Exit::Passed);
+        let lost = self.without_result();
         Comparison {
             before: before.map(Baseline::rate),
             now,
@@ -198,7 +206,7 @@ impl Tally {
     }
 
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it has been resumed.
-    pub fn conclude(&mut self, runs: &[Arc<History>]) -> Exit {
+    pub fn conclude(&mut self, runs: &[Arc<History>]) -> Status {
         let known = std::mem::take(&mut self.totals).finds;
         self.totals.tested = tested::count(runs.iter().cloned());
         runs.iter().for_each(|history| self.count(history, false));
@@ -208,7 +216,7 @@ impl Tally {
             let announced = known.get(trouble).and_then(|it| it.command.clone());
             find.command = announced.or(find.command.take());
         }
-        findings::exit(runs.iter().cloned(), &self.policy, self.is_blind())
+        findings::status_of_all(runs.iter().cloned(), &self.policy, self.is_blind())
     }
 
     fn count(&mut self, history: &History, announces: bool) {
@@ -234,7 +242,7 @@ impl Tally {
         for trouble in findings::troubles(history, &self.policy) {
             let find = totals.finds.entry(trouble).or_insert_with_key(|(status, cause)| {
                 if announces {
-                    note(format_args!("run {} {status}: {cause}", history.name));
+                    (self.announce)(format!("run {} {status}: {cause}", history.name));
                 }
                 Find { runs: 0, command: findings::replay_command(&self.sweep, history) }
             });

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidelock_sweep::{History, RunResult};
 use tidelock_untrusted::Escaped;
 
-use crate::sweeping::findings::result_of;
+use crate::findings::result_of;
 
 /// Whether a summary has `cause`, which is escaped, beneath another failure of that run.
 pub fn is_consequence(result: &RunResult, cause: &str) -> bool {

@@ -73,7 +73,12 @@ proptest! {
         calls.push(call("read", Value::Null, "ok", 0, 1));
         let is_linearizable = has_legal_order(&Value::Null, &Vec::from_iter(&calls));
         let expected = Vec::from_iter((!is_linearizable).then_some(AnomalyKind::Violation));
-        prop_assert_eq!(kinds(check_linearizable(&history(&calls))), expected);
+        let anomalies = check_linearizable(&history(&calls));
+        let names = std::collections::BTreeSet::from_iter(anomalies.iter().map(|it| &it.name));
+        prop_assert_eq!(names.len(), anomalies.len(), "a name is given once");
+        let mut found = kinds(anomalies);
+        found.dedup();
+        prop_assert_eq!(found, expected);
         if is_linearizable {
             let lost = kinds(check_no_lost_writes(&history(&calls)));
             prop_assert!(!lost.contains(&AnomalyKind::Violation));

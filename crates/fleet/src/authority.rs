@@ -1,9 +1,10 @@
 //! A fleet's certificate authority, and how its certificates name a member.
 //!
 //! A certificate says its member twice: for people in the subject, as `CN=NAME,OU=ROLE`, and for
-//! rustls in its first DNS name. None expires, since nothing would renew it.
+//! rustls in its first DNS name. A client's expires. A server's doesn't: its end would stop the whole fleet.
 
 use std::io;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -22,31 +23,50 @@ pub(crate) struct Authority {
     name: String,
     certificate: String,
     key: String,
+    /// The last that was drawn.
+    #[serde(default)]
+    serial: u64,
+}
+
+/// What a certificate is good for.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose<'a> {
+    Server(&'a Address),
+    Client { lifetime: Duration },
 }
 
 impl Authority {
     pub fn new(name: String) -> io::Result<Self> {
         let key = new_key().map_err(io::Error::other)?;
         let certificate = own_parameters(&name).self_signed(&key).map_err(io::Error::other)?;
-        Ok(Self { name, certificate: certificate.pem(), key: key.serialize_pem() })
+        Ok(Self { name, certificate: certificate.pem(), key: key.serialize_pem(), serial: 0 })
     }
 
-    /// Makes a new key for `member`, which can serve only if it has an `address`.
-    pub fn issue(&self, member: &Member, address: Option<&Address>) -> io::Result<Credentials> {
-        self.sign(member, address).map_err(io::Error::other)
+    /// Draws a serial number that is above all earlier ones. It is the time, so that also holds for an authority
+    /// that was restored from a backup.
+    pub fn next_serial(&mut self) -> u64 {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        self.serial = (self.serial + 1).max(now.as_millis() as u64);
+        self.serial
     }
 
-    fn sign(
-        &self,
-        member: &Member,
-        address: Option<&Address>,
-    ) -> Result<Credentials, rcgen::Error> {
+    /// Makes a new key for `member`.
+    pub fn issue(&mut self, member: &Member, purpose: Purpose) -> io::Result<Credentials> {
+        self.sign(member, purpose).map_err(io::Error::other)
+    }
+
+    fn sign(&mut self, member: &Member, purpose: Purpose) -> Result<Credentials, rcgen::Error> {
+        let address = if let Purpose::Server(address) = purpose { Some(address) } else { None };
         let mut names = vec![format!("{}.{}{MEMBER_DOMAIN}", member.name, member.role)];
         names.extend(address.map(Address::host));
         let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name = DistinguishedName::new();
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, member.role.name());
         parameters.distinguished_name.push(DnType::CommonName, &member.name);
+        parameters.serial_number = Some(self.next_serial().into());
+        if let Purpose::Client { lifetime } = purpose {
+            parameters.not_after = (SystemTime::now() + lifetime).into();
+        }
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
@@ -89,14 +109,29 @@ impl Member {
 fn a_certificate_names_its_member() {
     use rustls::pki_types::pem::PemObject;
 
-    let authority = Authority::new("test".into()).unwrap();
+    let mut authority = Authority::new("test".into()).unwrap();
     let address = "a.keeper.tidelock.invalid:1".parse().unwrap();
     for role in Role::ALL {
         let member = Member { role, name: "s-1".into() };
-        let issued = authority.issue(&member, Some(&address)).unwrap();
+        let issued = authority.issue(&member, Purpose::Server(&address)).unwrap();
         let certificate = CertificateDer::from_pem_slice(issued.certificate.as_bytes()).unwrap();
         assert_eq!(Member::of(&certificate), Some(member));
         issued.server_config().unwrap();
         issued.client_config().unwrap();
+    }
+}
+
+#[test]
+fn a_clients_certificate_says_when_it_ends() {
+    let mut authority = Authority::new("test".into()).unwrap();
+    let member = Member { role: Role::Owner, name: "ann".into() };
+    // X.509 writes times from 2050 on in another form.
+    for lifetime in [0, 24, 24 * 365 * 50].map(Duration::from_hours) {
+        let issued = authority.issue(&member, Purpose::Client { lifetime }).unwrap();
+        let certificate = issued.read_certificate().unwrap();
+        assert_eq!(certificate.serial, authority.serial);
+        assert!(lifetime - certificate.time_left() < Duration::from_hours(1));
+        assert_eq!(certificate.require_unexpired().is_err(), lifetime.is_zero());
+        assert_eq!(certificate.is_due(), lifetime.is_zero());
     }
 }

@@ -5,8 +5,10 @@
 mod address;
 pub mod audit;
 mod authority;
+mod certificate;
 mod client;
 mod disk;
+mod gate;
 pub mod jobs;
 pub mod keeper;
 mod listener;
@@ -14,6 +16,7 @@ mod local;
 mod plan;
 mod planner;
 mod process;
+mod revoking;
 pub mod shelf;
 mod shelves;
 mod tls;
@@ -23,11 +26,13 @@ mod wire;
 use std::sync::{Mutex, MutexGuard};
 
 pub use crate::address::Address;
+pub use crate::certificate::Certificate;
 pub use crate::client::Client;
 pub use crate::local::{LocalFleet, Node};
 pub use crate::plan::{Credentials, KeeperSecrets, Member, Plan, Role, Server};
-pub use crate::planner::{KEEPER_PORT, Layout, SHELF_PORT, Site, plan_file, write_plans};
+pub use crate::planner::{Clients, KEEPER_PORT, Layout, SHELF_PORT, Site, plan_file, write_plans};
 pub use crate::process::{Process, find_program};
+pub use crate::revoking::Revoker;
 pub use crate::shelves::ShelfClient;
 
 /// `BYTES` bytes from the system's generator, in hexadecimal.

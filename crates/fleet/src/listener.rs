@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -23,7 +25,8 @@ use tokio_rustls::server::TlsStream;
 use tower::ServiceExt;
 use tracing::{info, warn};
 
-use crate::{Address, Member};
+use crate::gate::Gate;
+use crate::{Address, Certificate};
 
 /// What a server logs once its port is its own.
 pub const LISTENING: &str = "listening for the fleet";
@@ -48,7 +51,13 @@ pub async fn bind(planned: &Address, instead: Option<SocketAddr>) -> io::Result<
 
 /// Anybody can connect, so those that have yet to show a certificate get only a part of the descriptors.
 /// Beyond that, each takes the place of the oldest.
-pub async fn serve(listener: TcpListener, tls: rustls::ServerConfig, routes: Router) -> Infallible {
+pub async fn serve(
+    listener: TcpListener,
+    tls: rustls::ServerConfig,
+    gate: Gate,
+    routes: Router,
+) -> Infallible {
+    let routes = gate.routes().fallback_service(routes);
     let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(tls)), JoinSet::new());
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let max_handshakes = (descriptors / 2).min(MAX_HANDSHAKES) as usize;
@@ -56,7 +65,7 @@ pub async fn serve(listener: TcpListener, tls: rustls::ServerConfig, routes: Rou
     loop {
         tokio::select! {
             Some(ended) = handshakes.join_next() => if let Ok(Some(stream)) = ended {
-                connections.spawn(converse(stream, routes.clone()));
+                connections.spawn(converse(stream, gate.clone(), routes.clone()));
             },
             accepted = listener.accept(), if handshakes.len() <= max_handshakes => match accepted {
                 Ok((stream, _)) => by_age.push_back(handshakes.spawn(greet(stream, acceptor.clone()))),
@@ -82,16 +91,30 @@ async fn greet(stream: TcpStream, acceptor: TlsAcceptor) -> Option<TlsStream<Tcp
     }
 }
 
-async fn converse(mut stream: TlsStream<TcpStream>, routes: Router) -> Option<()> {
-    let member = Member::of(stream.get_ref().1.peer_certificates()?.first()?)?;
-    let service = service_fn(move |mut request: hyper::Request<Incoming>| {
-        request.extensions_mut().insert(member.role);
-        request.extensions_mut().insert(member.clone());
-        routes.clone().oneshot(request)
+/// The connection is cut, with any transfer on it, as soon as the `gate` refuses its certificate. The client then
+/// connects again, and is told why.
+async fn converse(mut stream: TlsStream<TcpStream>, gate: Gate, routes: Router) -> Option<()> {
+    let certificate = Certificate::read(stream.get_ref().1.peer_certificates()?.first()?)?;
+    let was_admitted = gate.admit(&certificate).is_ok();
+    let service = service_fn(|mut request: hyper::Request<Incoming>| {
+        request.extensions_mut().insert(certificate.member.role);
+        request.extensions_mut().insert(certificate.member.clone());
+        request.extensions_mut().insert(certificate.clone());
+        let (admission, routes) = (gate.admit(&certificate), routes.clone());
+        async move {
+            match admission {
+                Ok(()) => routes.oneshot(request).await,
+                Err(reason) => Ok((StatusCode::FORBIDDEN, reason).into_response()),
+            }
+        }
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-    http.serve_connection(TokioIo::new(&mut stream), service).await.ok()?;
+    http.keep_alive(was_admitted);
+    tokio::select! {
+        served = http.serve_connection(TokioIo::new(&mut stream), service) => served.ok()?,
+        () = gate.until_refused(&certificate), if was_admitted => return None,
+    }
     linger(stream.into_inner().0).await
 }
 

@@ -55,7 +55,7 @@ impl LocalFleet {
         let (x, y) = (fastrand::u8(1..255), fastrand::u8(..));
         let site = |host| format!("127.{x}.{y}.{host}").parse().expect("it has no name");
         let sites = |count| (1..=count).map(site).collect();
-        Layout { keepers: sites(keepers), shelves: sites(shelves), bucket: None }
+        Layout { keepers: sites(keepers), shelves: sites(shelves), ..Layout::default() }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = Node> + use<> {

@@ -47,7 +47,7 @@ pub struct Server {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub role: Role,
-    /// A server's name, or a user's.
+    /// A server's name, a user's, or that of a group of workers.
     pub name: String,
 }
 
@@ -85,7 +85,8 @@ pub struct KeeperSecrets {
 }
 
 impl Plan {
-    /// Refuses a file that other users can read or change, or that `fleet plan` can't have written.
+    /// Refuses a file that other users can read or change, or that `fleet plan` can't have written, or
+    /// whose certificate has expired.
     pub fn read(path: &Path) -> io::Result<Self> {
         let plan: Self = read_secret(path)?;
         plan.check().map(|()| plan).map_err(unusable(path))
@@ -107,17 +108,18 @@ impl Plan {
             let mut names = BTreeSet::new();
             servers.iter().all(|server| is_name(&server.name) && names.insert(&server.name))
         };
+        let certificate = credentials.read_certificate()?;
         let have_two_ports = keepers.iter().all(|keeper| keeper.address.port < u16::MAX);
         let fields = [
             ("fleet", is_hex::<ID_BYTES>(fleet)),
             ("keepers", (1..=5).contains(&keepers.len()) && are_named(keepers) && have_two_ports),
             ("shelves", are_named(shelves)),
             ("bucket", bucket.as_deref().is_none_or(is_bucket)),
-            ("member", is_name(&member.name) && credentials.holder()?.as_ref() == Some(member)),
+            ("member", is_name(&member.name) && certificate.member == *member),
             ("keeper_secrets", keeper_secrets.is_some() == (member.role == Role::Keeper)),
         ];
         match fields.into_iter().find(|(_, is_sound)| !is_sound) {
-            None => Ok(()),
+            None => certificate.require_unexpired().map_err(invalid),
             Some((field, _)) => {
                 Err(invalid(format_args!("its `{field}` isn't what `tidelock fleet plan` wrote")))
             }
@@ -195,8 +197,30 @@ impl Server {
     }
 }
 
+impl Member {
+    /// Its name, unless it is the client that everybody of its role may share.
+    pub fn personal_name(&self) -> Option<&str> {
+        (self.role.is_client() && self.name != self.role.name()).then_some(&self.name)
+    }
+
+    /// Fails unless its orders may take the share of `user`.
+    pub fn may_order_for(&self, user: &str) -> Result<(), String> {
+        match self.personal_name() {
+            Some(own) if own != user => Err(format!(
+                "the fleet's file is that of {own}, who may not order for another user"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Role {
     pub const ALL: [Self; 5] = [Self::Owner, Self::Worker, Self::Reader, Self::Keeper, Self::Shelf];
+
+    /// Whether its certificates expire and can be revoked. The other roles are servers.
+    pub fn is_client(self) -> bool {
+        matches!(self, Self::Owner | Self::Worker | Self::Reader)
+    }
 
     pub fn name(self) -> &'static str {
         match self {

@@ -1,14 +1,16 @@
-//! Writes a folder of plans, one for each role and server, and later adds shelves to it.
+//! Writes a folder of plans, one for each server, user and group of workers, and later adds to it.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelock_untrusted::{invalid, private};
+use tidelock_ledger::Revocation;
+use tidelock_untrusted::{Directory, invalid, private};
 
-use crate::authority::Authority;
+use crate::authority::{Authority, Purpose};
 use crate::plan::{FORMAT, ID_BYTES, is_bucket, is_name, read_secret};
 use crate::{Address, KeeperSecrets, Member, Plan, Role, Server, random_hex};
 
@@ -17,13 +19,38 @@ pub const SHELF_PORT: u16 = 7410;
 /// One for its clients, and one for etcd's peers.
 const PORTS_OF_A_KEEPER: u16 = 2;
 pub(crate) const AUTHORITY_FILE: &str = "authority.json";
+const DEFAULT_LIFETIME: Duration = Duration::from_hours(365 * 24);
+const MAX_LIFETIME: Duration = Duration::from_hours(100 * 366 * 24);
+/// Of the plan with which the authority itself tells the servers of a revocation.
+const OWN_LIFETIME: Duration = Duration::from_hours(24);
+const NAME_RULE: &str = "a name is 1 to 32 small letters and digits, with hyphens inside";
 
-/// The servers that a user asks for.
+/// The servers and clients that a user asks for.
 #[derive(Default)]
 pub struct Layout {
     pub keepers: Vec<Site>,
     pub shelves: Vec<Site>,
     pub bucket: Option<String>,
+    pub clients: Clients,
+}
+
+/// The users and groups of workers that are to have plans of their own.
+#[derive(Default)]
+pub struct Clients {
+    pub members: Vec<Member>,
+    /// Of their certificates, or else of those of a new fleet's first three clients.
+    pub lifetime: Option<Duration>,
+}
+
+/// A client that has had a plan.
+#[derive(Serialize, Deserialize)]
+struct Enrolled {
+    member: Member,
+    lifetime_s: u64,
+    /// The highest serial number that is revoked.
+    revoked: Option<u64>,
+    /// Whether it has been revoked and not asked for since. It then gets no new plan.
+    is_barred: bool,
 }
 
 /// A server as a user writes it: `[NAME=]HOST[:PORT]`.
@@ -33,7 +60,7 @@ pub struct Site {
     address: String,
 }
 
-/// All that it takes to write any member's plan. Only [`write_plans`] reads it.
+/// All that it takes to write any member's plan. Only this module reads it.
 #[derive(Serialize, Deserialize)]
 struct Founding {
     format: u32,
@@ -44,9 +71,32 @@ struct Founding {
     authority: Authority,
     etcd_authority: Authority,
     receipt_key: [u8; 32],
+    #[serde(default = "first_clients")]
+    clients: Vec<Enrolled>,
 }
 
-/// Where [`write_plans`] puts the plan of `role`. Only a server's `name` matters.
+/// Every fleet begins with one client of each role, which has that role's name.
+fn first_clients() -> Vec<Enrolled> {
+    let client = |role: Role| Enrolled::new(Member { role, name: role.name().into() });
+    [Role::Owner, Role::Worker, Role::Reader].map(client).into()
+}
+
+impl Enrolled {
+    fn new(member: Member) -> Self {
+        Self { member, lifetime_s: DEFAULT_LIFETIME.as_secs(), revoked: None, is_barred: false }
+    }
+
+    /// Whether the plan at `path` can stay: it is neither revoked nor near its end.
+    fn may_keep(&self, path: &Path) -> bool {
+        let read = read_secret(path).and_then(|plan: Plan| plan.credentials.read_certificate());
+        match read {
+            Ok(certificate) => !certificate.is_due() && Some(certificate.serial) > self.revoked,
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        }
+    }
+}
+
+/// Where [`write_plans`] puts the plan of the server `name`, or the plan that all clients of `role` may share.
 pub fn plan_file(folder: &Path, role: Role, name: &str) -> PathBuf {
     folder.join(match role {
         Role::Owner => "fleet.json".into(),
@@ -55,33 +105,71 @@ pub fn plan_file(folder: &Path, role: Role, name: &str) -> PathBuf {
     })
 }
 
-/// Founds a fleet in `folder`, or adds the shelves of `layout` to the one that is there. Returns the
-/// files that it wrote, which are those that were missing: no plan is ever changed.
+fn file_of(folder: &Path, member: &Member) -> PathBuf {
+    match (member.role, member.personal_name()) {
+        (Role::Owner, Some(name)) => folder.join(format!("user-{name}.json")),
+        (role, Some(name)) => folder.join(format!("{role}-{name}.json")),
+        (role, None) => plan_file(folder, role, &member.name),
+    }
+}
+
+/// Founds a fleet in `folder`, or adds the shelves and clients of `layout` to the one that is there. Returns the
+/// files that it wrote: those that were missing, and clients' plans that had to be renewed.
 pub fn write_plans(folder: &Path, layout: &Layout) -> io::Result<Vec<PathBuf>> {
     let own_file = folder.join(AUTHORITY_FILE);
-    let open = || private::folder(folder, |folder| folder.file(AUTHORITY_FILE).is_ok());
     // A layout that is refused makes no folder.
     if !own_file.exists() {
         Founding::new(layout)?.extend(layout)?;
     }
-    let directory = open()?;
-    directory.as_file().lock()?;
+    let _lock = lock(folder)?;
     let mut founding = match read_secret(&own_file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Founding::new(layout)?,
         read => read?,
     };
     founding.extend(layout)?;
+    let plans = founding.wanted_plans(folder)?;
+    // The authority knows of a certificate before anybody can have it.
     write_json(&own_file, &founding)?;
+    plans.into_iter().map(|(path, plan)| write_json(&path, &plan).map(|()| path)).collect()
+}
 
-    let mut written = Vec::new();
-    for (member, address) in founding.members() {
-        let path = plan_file(folder, member.role, &member.name);
-        if !path.exists() {
-            write_json(&path, &founding.plan(member, address)?)?;
-            written.push(path);
-        }
+/// Records in `folder` that all certificates so far of the clients with these `names` are revoked. Returns every
+/// revocation that it has recorded, and a plan that may commit them.
+pub(crate) fn record_revocations(
+    folder: &Path,
+    names: &[String],
+) -> io::Result<(Vec<Revocation>, Plan)> {
+    let own_file = folder.join(AUTHORITY_FILE);
+    if !own_file.exists() {
+        let folder = folder.display();
+        return Err(invalid(format_args!(
+            "{folder} has no {AUTHORITY_FILE}; give the folder that `tidelock fleet plan` wrote"
+        )));
     }
-    Ok(written)
+    let _lock = lock(folder)?;
+    let mut founding: Founding = read_secret(&own_file)?;
+    let known =
+        Vec::from_iter(founding.clients.iter().map(|client| &*client.member.name)).join(", ");
+    for name in names {
+        let Some(client) = founding.clients.iter_mut().find(|client| client.member.name == *name)
+        else {
+            return Err(invalid(format_args!(
+                "no user or group of workers is called {name}; there are: {known}"
+            )));
+        };
+        (client.revoked, client.is_barred) = (Some(founding.authority.next_serial()), true);
+    }
+    let member = Member { role: Role::Keeper, name: "authority".into() };
+    let plan = founding.plan(member, Purpose::Client { lifetime: OWN_LIFETIME })?;
+    write_json(&own_file, &founding)?;
+    let revocation =
+        |client: Enrolled| Some(Revocation { name: client.member.name, serial: client.revoked? });
+    Ok((founding.clients.into_iter().filter_map(revocation).collect(), plan))
+}
+
+fn lock(folder: &Path) -> io::Result<Directory> {
+    let directory = private::folder(folder, |folder| folder.file(AUTHORITY_FILE).is_ok())?;
+    directory.as_file().lock().map(|()| directory)
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
@@ -93,8 +181,13 @@ impl Founding {
         let fleet = random_hex::<ID_BYTES>()?;
         let mut receipt_key = [0; 32];
         getrandom::fill(&mut receipt_key).map_err(|error| io::Error::other(error.to_string()))?;
+        let mut clients = first_clients();
+        for client in &mut clients {
+            client.lifetime_s = layout.clients.lifetime.unwrap_or(DEFAULT_LIFETIME).as_secs();
+        }
         Ok(Self {
             format: FORMAT,
+            clients,
             keepers: layout.keepers()?,
             shelves: Vec::new(),
             bucket: layout.bucket.clone(),
@@ -123,7 +216,35 @@ impl Founding {
                 self.shelves.push(Server { name, address });
             }
         }
+        self.enrol(&layout.clients)?;
         self.check()
+    }
+
+    fn enrol(&mut self, Clients { members, lifetime }: &Clients) -> io::Result<()> {
+        if lifetime.is_some_and(|lifetime| lifetime.as_secs() == 0 || lifetime > MAX_LIFETIME) {
+            return Err(invalid(
+                "a certificate is valid for a second at least, and 100 years at most",
+            ));
+        }
+        for member in members {
+            if !is_name(&member.name) {
+                return Err(invalid(format_args!("{:?} is no name: {NAME_RULE}", member.name)));
+            }
+            let place = self.clients.iter().position(|client| client.member.name == member.name);
+            let client = match place {
+                Some(place) => &mut self.clients[place],
+                None => self.clients.push_mut(Enrolled::new(member.clone())),
+            };
+            if client.member != *member {
+                return Err(invalid(format_args!(
+                    "the fleet has the {} already, so choose another name",
+                    client.member
+                )));
+            }
+            client.is_barred = false;
+            client.lifetime_s = lifetime.map_or(client.lifetime_s, |lifetime| lifetime.as_secs());
+        }
+        Ok(())
     }
 
     fn check(&self) -> io::Result<()> {
@@ -159,30 +280,43 @@ impl Founding {
         Ok(())
     }
 
-    fn members(&self) -> Vec<(Member, Option<&Address>)> {
-        let client = |role: Role| (Member { role, name: role.name().into() }, None);
-        let mut members = Vec::from([Role::Owner, Role::Worker, Role::Reader].map(client));
-        for (role, servers) in [(Role::Keeper, &self.keepers), (Role::Shelf, &self.shelves)] {
-            for server in servers {
-                members.push((Member { role, name: server.name.clone() }, Some(&server.address)));
+    /// Makes the plans that `folder` lacks or must have renewed, each with its path.
+    fn wanted_plans(&mut self, folder: &Path) -> io::Result<Vec<(PathBuf, Plan)>> {
+        let path_of = |member: &Member| file_of(folder, member);
+        let mut wanted = Vec::new();
+        for client in &self.clients {
+            if !client.is_barred && !client.may_keep(&path_of(&client.member)) {
+                let lifetime = Duration::from_secs(client.lifetime_s);
+                wanted.push((client.member.clone(), Purpose::Client { lifetime }));
             }
         }
-        members
+        let servers = [(Role::Keeper, self.keepers.clone()), (Role::Shelf, self.shelves.clone())];
+        for (role, servers) in &servers {
+            for Server { name, address } in servers {
+                let member = Member { role: *role, name: name.clone() };
+                if !path_of(&member).exists() {
+                    wanted.push((member, Purpose::Server(address)));
+                }
+            }
+        }
+        let make = |(member, purpose)| Ok((path_of(&member), self.plan(member, purpose)?));
+        wanted.into_iter().map(make).collect()
     }
 
-    fn plan(&self, member: Member, address: Option<&Address>) -> io::Result<Plan> {
+    fn plan(&mut self, member: Member, purpose: Purpose) -> io::Result<Plan> {
         let secrets = || {
-            let etcd = self.etcd_authority.issue(&member, address)?;
+            let etcd = self.etcd_authority.issue(&member, purpose)?;
             io::Result::Ok(KeeperSecrets { receipt_key: self.receipt_key, etcd })
         };
+        let keeper_secrets = (member.role == Role::Keeper).then(secrets).transpose()?;
         Ok(Plan {
             format: FORMAT,
             fleet: self.fleet.clone(),
             keepers: self.keepers.clone(),
             shelves: self.shelves.clone(),
             bucket: self.bucket.clone(),
-            credentials: self.authority.issue(&member, address)?,
-            keeper_secrets: (member.role == Role::Keeper).then(secrets).transpose()?,
+            credentials: self.authority.issue(&member, purpose)?,
+            keeper_secrets,
             member,
         })
     }
@@ -217,7 +351,7 @@ impl FromStr for Site {
             return Ok(Self { name: None, address: text.into() });
         };
         if !is_name(name) {
-            return Err("a name is 1 to 32 small letters and digits, with hyphens inside".into());
+            return Err(NAME_RULE.into());
         }
         Ok(Self { name: Some(name.into()), address: address.into() })
     }
@@ -233,7 +367,7 @@ mod tests {
     fn layout(keepers: &str, shelves: &str) -> Layout {
         let sites =
             |text: &str| text.split_whitespace().map(|site| site.parse().unwrap()).collect();
-        Layout { keepers: sites(keepers), shelves: sites(shelves), bucket: None }
+        Layout { keepers: sites(keepers), shelves: sites(shelves), ..Layout::default() }
     }
 
     #[test]

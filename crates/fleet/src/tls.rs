@@ -21,7 +21,7 @@ use rustls::{
 use tidelock_ledger::Hash;
 use tidelock_untrusted::invalid;
 
-use crate::{Credentials, Member, Role, Server, locked};
+use crate::{Certificate, Credentials, Member, Role, Server, locked};
 
 /// Shorter than a server keeps a connection that isn't used.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -152,9 +152,9 @@ impl Credentials {
         Ok(Hash::of(&certificate(&self.authority)?))
     }
 
-    /// Whom the certificate says that it is for.
-    pub(crate) fn holder(&self) -> io::Result<Option<Member>> {
-        Ok(Member::of(&certificate(&self.certificate)?))
+    pub fn read_certificate(&self) -> io::Result<Certificate> {
+        let read = Certificate::read(&certificate(&self.certificate)?);
+        read.ok_or_else(|| invalid("the certificate in the fleet's file names no member"))
     }
 
     fn roots(&self) -> io::Result<Arc<RootCertStore>> {

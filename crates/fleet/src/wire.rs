@@ -234,7 +234,9 @@ pub fn byte_stream(response: Response) -> ByteStream {
 
 /// A certificate that either end rejects is a refusal. All else that befalls a connection may pass.
 pub fn transport(error: reqwest::Error) -> Error {
-    use rustls::AlertDescription::{BadCertificate, CertificateRequired, DecryptError, UnknownCA};
+    use rustls::AlertDescription::{
+        BadCertificate, CertificateExpired, CertificateRequired, DecryptError, UnknownCA,
+    };
     use rustls::CertificateError::ApplicationVerificationFailure;
     let mut cause: &(dyn std::error::Error + 'static) = &error;
     // The `source` of an `io::Error` skips the error that it wraps.
@@ -254,6 +256,9 @@ pub fn transport(error: reqwest::Error) -> Error {
         Some(rustls::Error::AlertReceived(
             BadCertificate | CertificateRequired | DecryptError | UnknownCA,
         )) => refused("it rejects the credentials in the fleet's file"),
+        Some(rustls::Error::AlertReceived(CertificateExpired)) => {
+            refused("by its clock, the certificate in the fleet's file has expired")
+        }
         _ if error.source().is_none() => unavailable(error.without_url()),
         _ => unavailable(cause),
     }

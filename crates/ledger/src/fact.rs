@@ -99,6 +99,14 @@ pub enum Body {
         input: Hash,
         topic: Topic,
     },
+    Revoked(Revocation),
+}
+
+/// The fleet no longer admits the certificates of the client `name` whose serial numbers are at most `serial`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub name: String,
+    pub serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -151,6 +159,8 @@ pub enum Topic {
     Inputs(#[serde(with = "binary")] Hash),
     /// A sweep's attempts, blobs and copies, and the runs that its hunts have chosen.
     Runs(#[serde(with = "binary")] Hash),
+    /// These are not in the catalog, which clients of earlier versions must be able to read.
+    Revocations,
 }
 
 impl Fact {
@@ -165,6 +175,7 @@ impl Fact {
     pub fn topic(&self) -> Topic {
         match (self.sweep, &self.body) {
             (_, Body::Large { topic, .. } | Body::LargeGivenUp { topic, .. }) => *topic,
+            (_, Body::Revoked(_)) => Topic::Revocations,
             (Some(sweep), Body::Order(Order { runs: Runs::Chosen(_), .. })) => Topic::Runs(sweep),
             (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
                 Topic::Catalog

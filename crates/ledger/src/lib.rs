@@ -31,7 +31,9 @@ mod values;
 pub use catalog::Catalog;
 pub use content::{ByteStream, Content, checked, collect};
 pub use copy::{Blob, BlobCopy, Held, Reason};
-pub use fact::{Body, FORMAT, Fact, MAX_FACT_BYTES, Naming, Order, Runs, SkippedJournal, Topic};
+pub use fact::{
+    Body, FORMAT, Fact, MAX_FACT_BYTES, Naming, Order, Revocation, Runs, SkippedJournal, Topic,
+};
 pub use follower::{DamagedFact, Follower, OnDamage};
 pub use holdings::{DeletionOrder, Holding, Holdings, Standing};
 pub use id::Id;

@@ -17,6 +17,7 @@ impl Fact {
             Body::Large { topic, .. } | Body::LargeGivenUp { topic, .. } => match *topic {
                 Topic::Inputs(sweep) | Topic::Runs(sweep) => self.sweep == Some(sweep),
                 Topic::Catalog => true,
+                Topic::Revocations => false,
             },
             _ => true,
         };

@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidelock_fleet::Credentials;
 use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{
-    Body, Content, Error, Event, Fact, Id, Reason, Result, SkippedJournal, Topic,
+    Body, Content, Error, Event, Fact, Id, Reason, Result, Revocation, SkippedJournal, Topic,
 };
 use tidelock_tests::fleet::{Fleet, Node, Role};
 use tidelock_tests::{Ended, eventually, execute};
@@ -45,6 +45,7 @@ fn each_role_commits_only_its_kinds_of_fact() {
         ),
         (of_sweep(Body::Deleted { copy: Id::random() }), &[Keeper]),
         (Fact::of_fleet(Body::JournalMerged(journal)), &[Keeper]),
+        (Fact::of_fleet(Body::Revoked(Revocation { name: "ann".into(), serial: 1 })), &[Keeper]),
     ];
     for role in [Shelf, Reader, Worker, Owner, Keeper] {
         let client = ledger(&fleet.client(role));

@@ -99,3 +99,16 @@ fn a_receipt_with_text_is_shown_only_to_a_keeper_that_has_its_facts() {
     tidelock_tests::execute(copy.arg("-a").arg(earlier.join(".")).arg(own)).expect(0);
     emptied.as_reader("fetch test --seed 3 --out run").expect(0);
 }
+
+#[test]
+fn a_released_fleets_plans_can_be_replaced_and_revoked() {
+    let mut fleet = released_fleet();
+    start_and_expect_the_old_results(&mut fleet);
+    let (bench, plans) = (&fleet.bench, ".tidelock-fleet/plans");
+    assert_eq!(bench.tidelock(&format!("fleet plan {plans}")).expect(0).stdout, "");
+    bench.tidelock(&format!("fleet plan {plans} --users ann")).expect(0);
+    bench.tidelock(&format!("fleet revoke {plans} owner")).expect(0);
+    fleet.as_owner("results test").expect(2).says("revoked");
+    bench.tidelock(&format!("results test --fleet {plans}/user-ann.json")).expect(0);
+    fleet.as_reader("results test").expect(0);
+}

@@ -60,9 +60,15 @@ pub fn uploads(fleet: &Fleet) -> Vec<std::path::PathBuf> {
     fleet.bench.files(&fleet.local.disk(Node::Shelf(0)).join("uploads").to_string_lossy())
 }
 
-/// A shelf needs no keeper to serve.
-pub fn lone_shelf() -> Fleet {
+/// A fleet of which only the keeper runs. A shelf serves clients once that has told it whose plans are revoked.
+pub fn lone_keeper() -> Fleet {
     let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    fleet.start(Node::Keeper(0));
+    fleet
+}
+
+pub fn lone_shelf() -> Fleet {
+    let mut fleet = lone_keeper();
     fleet.bench.write("first", "first");
     fleet.bench.write("second", "second");
     fleet.start(Node::Shelf(0));

@@ -8,14 +8,14 @@ use tidelock_tests::fleet::{Fleet, Node, WORKER};
 use tidelock_tests::loop_disk::LoopDisk;
 use tidelock_tests::{Bench, eventually, execute};
 
-use crate::access::{ask, lone_shelf, new_name, wait_for_shelf};
+use crate::access::{ask, lone_keeper, lone_shelf, new_name, wait_for_shelf};
 use crate::{Rig, audit, report, retire};
 
 const SHELF: Node = Node::Shelf(0);
 
 /// A lone shelf below `strace`, which gets `options`, and logs to `calls`.
 fn traced_shelf(options: &str) -> Fleet {
-    let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    let mut fleet = lone_keeper();
     let strace = format!("strace -f -y -qq -e signal=none -o calls {options}");
     fleet.start_below(&Vec::from_iter(strace.split(' ')), SHELF, |command| command);
     fleet.bench.write("blob", "some bytes");

@@ -6,9 +6,9 @@ use std::process::Command;
 
 use tidelock_tests::fleet::{Fleet, Node, READER, WORKER};
 use tidelock_tests::loop_disk::LoopDisk;
-use tidelock_tests::{Bench, binary, eventually, execute};
+use tidelock_tests::{binary, eventually, execute};
 
-use crate::access::{ask, lone_shelf, new_name, wait_for_shelf};
+use crate::access::{ask, lone_keeper, lone_shelf, new_name, wait_for_shelf};
 
 const SHELF: Node = Node::Shelf(0);
 
@@ -32,7 +32,7 @@ fn a_shelf_refuses_a_folder_that_could_lose_runs_or_is_not_its_own() {
 
 #[test]
 fn a_shelf_needs_no_root_and_leaves_no_key_in_its_folder() {
-    let fleet = Fleet::plan(Bench::default(), 1, 2);
+    let fleet = lone_keeper();
     let home = fleet.bench.path("home");
     fleet.bench.write("home/plan.json", fs::read(fleet.local.plan(SHELF)).unwrap());
     // A file that we wrote ourselves could be open in another test's new child, and so too busy to run.
@@ -84,7 +84,7 @@ fn a_shelf_ends_if_its_folder_is_replaced_while_it_runs() {
 
 #[test]
 fn a_disk_that_an_error_has_turned_read_only_still_serves_after_a_restart() {
-    let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    let mut fleet = lone_keeper();
     let folder = fleet.local.disk(SHELF);
     let _disk = LoopDisk::with_options(&folder, "32M", &["-e", "remount-ro"]);
     fleet.start_with(SHELF, |command| command.arg("--keep-free-mib=4"));
@@ -103,7 +103,7 @@ fn a_disk_that_an_error_has_turned_read_only_still_serves_after_a_restart() {
 
 #[test]
 fn a_full_disk_refuses_writes_and_still_serves_after_a_restart() {
-    let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    let mut fleet = lone_keeper();
     let _disk = LoopDisk::new(&fleet.local.disk(SHELF), "32M");
     let start = |fleet: &mut Fleet| {
         fleet.start_with(SHELF, |command| command.arg("--keep-free-mib=4"));

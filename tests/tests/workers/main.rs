@@ -1,6 +1,7 @@
 //! Workers that are sick, stale or killed, and users who share them, with a real keeper and shelves.
 
 mod blame;
+mod certificates;
 mod drawn_names;
 mod hunts;
 mod recovery;

@@ -74,7 +74,11 @@ impl Worker {
         if let Some(address) = self.metrics {
             serve_metrics(address).await?;
         }
-        jobs::serve(client, shelves, self.options()?, stop).await?;
+        let certificate = plan.credentials.read_certificate().map_err(bad_input)?;
+        tokio::select! {
+            served = jobs::serve(client, shelves, self.options()?, stop) => served?,
+            never = certificate.keep_warning() => match never {},
+        }
         info!("stopped");
         Ok(())
     }

@@ -23,7 +23,7 @@ pub struct SessionOptions {
     /// Have this fleet's workers make the runs, and its shelves keep them
     #[arg(long, value_name = "FLEET.json")]
     fleet: Option<PathBuf>,
-    /// Whose share of the fleet to use [default: $USER]
+    /// Whose share of the fleet to use [default: the name in a user's own plan, or else $USER]
     #[arg(long, value_name = "NAME", requires = "fleet")]
     user: Option<String>,
     #[command(flatten)]
@@ -83,9 +83,7 @@ impl SessionOptions {
         repairs: bool,
     ) -> Result<Session<'a>> {
         let address = StoreAddress { store: self.store.clone(), fleet: self.fleet.clone() };
-        let user = self.user.clone().or(std::env::var("USER").ok()).unwrap_or("nobody".into());
-        let keepers = self.fleet.as_deref().map(keepers_of).transpose()?;
-        let fleet = keepers.map(|keepers| Remote { keepers, user });
+        let fleet = self.fleet.as_deref().map(|plan| self.remote(plan)).transpose()?;
         let store =
             if proposal.is_some() { address.create().await? } else { address.open().await? };
         if repairs {
@@ -136,18 +134,25 @@ impl Session<'_> {
     }
 }
 
-#[cfg(feature = "fleet")]
-fn keepers_of(plan: &Path) -> Result<Arc<dyn Inquiry>> {
-    use tidelock_fleet::{Client, Plan, Role, jobs};
+impl SessionOptions {
+    #[cfg(feature = "fleet")]
+    fn remote(&self, plan: &Path) -> Result<Remote> {
+        use tidelock_fleet::{Client, Plan, Role, jobs};
 
-    use crate::commands::fleet::bad_input;
+        use crate::commands::fleet::bad_input;
 
-    let plan = Plan::read(plan).map_err(bad_input)?;
-    plan.require(&[Role::Owner]).map_err(bad_input)?;
-    Ok(Arc::new(jobs::Keepers(Client::new(&plan).map_err(bad_input)?)))
-}
+        let plan = Plan::read(plan).map_err(bad_input)?;
+        plan.require(&[Role::Owner]).map_err(bad_input)?;
+        let own_name = plan.member.personal_name().map(String::from);
+        let user = self.user.clone().or(own_name).or(std::env::var("USER").ok());
+        let user = user.unwrap_or("nobody".into());
+        plan.member.may_order_for(&user).map_err(bad_input)?;
+        let keepers = Arc::new(jobs::Keepers(Client::new(&plan).map_err(bad_input)?));
+        Ok(Remote { keepers, user })
+    }
 
-#[cfg(not(feature = "fleet"))]
-fn keepers_of(_plan: &Path) -> Result<Arc<dyn Inquiry>> {
-    Err(super::address::without_fleet())
+    #[cfg(not(feature = "fleet"))]
+    fn remote(&self, _plan: &Path) -> Result<Remote> {
+        Err(super::address::without_fleet())
+    }
 }

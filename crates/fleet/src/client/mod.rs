@@ -31,7 +31,7 @@ use crate::keeper::{Standing, Status};
 use crate::shelves::Wire;
 use crate::tls::Dialer;
 use crate::wire::{self, Position, Restored, refused, unavailable};
-use crate::{Plan, Role, Server};
+use crate::{Certificate, Plan, Role, Server};
 
 /// How long a call is repeated while no keeper serves.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -61,6 +61,7 @@ pub struct Client {
 }
 
 struct Shared {
+    certificate: Certificate,
     dialer: Dialer,
     keepers: Vec<Server>,
     /// A worker's way to the shelves that mirror large inputs.
@@ -104,6 +105,7 @@ impl Client {
     /// Sends nothing yet.
     pub fn new(plan: &Plan) -> io::Result<Self> {
         let shared = Shared {
+            certificate: plan.credentials.read_certificate()?,
             dialer: Dialer::new(&plan.credentials, Role::Keeper)?,
             keepers: plan.keepers.clone(),
             mirrors: (plan.member.role == Role::Worker)
@@ -221,7 +223,8 @@ impl Client {
         &'a self,
         attempt: impl Fn(&'a Server) -> F,
     ) -> Result<T> {
-        let Shared { keepers, favourite, greeted, .. } = &*self.shared;
+        let Shared { keepers, favourite, greeted, certificate, .. } = &*self.shared;
+        certificate.warn_if_due();
         greeted.get_or_init(|| self.greet()).await;
         let (mut outage_began, mut is_mentioned, mut pause) = (None, false, MAX_RETRY_PAUSE / 16);
         loop {
@@ -248,6 +251,7 @@ impl Client {
                     }
                 }
             }
+            certificate.require_unexpired().map_err(refused)?;
             *self.relay_until() = Instant::now() + RELAY_TIME;
             problems.sort();
             let problems = problems.join("; ");

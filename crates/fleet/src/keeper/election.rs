@@ -1,6 +1,7 @@
 //! One keeper is elected, by a lease in etcd. It does the fleet's duties, and trims etcd.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
@@ -100,6 +101,7 @@ pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
             && voter.barrier().await.is_ok()
         {
             info!("elected");
+            keeper.elections.fetch_add(1, Relaxed);
             serve_term(keeper, voter, claim, asked).await;
             info!("no longer elected");
         }

@@ -182,7 +182,7 @@ impl OwnLedger {
 fn layers_of(fact: &Bytes) -> Result<Option<Topic>> {
     Ok(match Fact::decode_checksummed(fact)?.topic() {
         Topic::Runs(sweep) => Some(Topic::Inputs(sweep)),
-        Topic::Catalog | Topic::Inputs(_) => None,
+        Topic::Catalog | Topic::Inputs(_) | Topic::Revocations => None,
     })
 }
 

@@ -21,6 +21,7 @@ mod model;
 mod peers;
 mod read_only;
 mod relay;
+mod revocations;
 mod rights;
 mod routes;
 mod sponsor;
@@ -33,7 +34,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Result};
@@ -51,6 +52,7 @@ pub(crate) use self::inputs::Inputs;
 pub(crate) use self::ledger::OwnLedger;
 use self::membership::Life;
 use self::peers::Peers;
+use self::revocations::Revocations;
 use self::voter::Voter;
 use crate::{KeeperSecrets, Plan, find_program, listener, wire};
 
@@ -62,6 +64,8 @@ pub struct Options {
     pub give_up: Vec<String>,
     /// In place of the plan's address.
     pub listen: Option<SocketAddr>,
+    /// Of this Tidelock, for its status.
+    pub version: &'static str,
 }
 
 /// What a keeper tells any member of the fleet about itself.
@@ -79,6 +83,12 @@ pub struct Status {
     /// Why its last try to take part has failed, unless it votes by now.
     #[serde(default)]
     pub last_failure: Option<String>,
+    /// Of its Tidelock. `None` if that is from before revocations.
+    #[serde(default)]
+    pub version: Option<String>,
+    /// How often it has been elected since it started.
+    #[serde(default)]
+    pub elections: u64,
 }
 
 impl Status {
@@ -166,6 +176,9 @@ pub async fn serve(
         office: watch::Sender::new(None),
         failure: watch::Sender::new(None),
         cannot_open: AtomicBool::new(false),
+        revocations: Revocations::default(),
+        elections: AtomicU64::new(0),
+        version: options.version,
         authority: plan.credentials.authority_hash()?,
         peers,
         secrets,
@@ -179,10 +192,12 @@ pub async fn serve(
     let routes = routes::all(&keeper);
     let (disk, (refusals, mut refused)) = (keeper.inputs.disk.clone(), mpsc::unbounded_channel());
     let journal = folder.path.join("journal");
-    let life = Life { keeper, folder, journal, to_give_up: options.give_up, refusals };
+    let life =
+        Life { keeper: keeper.clone(), folder, journal, to_give_up: options.give_up, refusals };
     // A disk that hangs can block this thread, and the keeper must then still find that out and say so.
     let mut apart = JoinSet::new();
-    apart.spawn(listener::serve(listener, tls, routes));
+    apart.spawn(listener::serve(listener, tls, keeper.revocations.gate.clone(), routes));
+    apart.spawn(revocations::follow(keeper));
     apart.spawn(async move { disk.keep_trying().await });
     tokio::select! {
         Some(Err(failure)) = apart.join_next() => std::panic::resume_unwind(failure.into_panic()),
@@ -266,6 +281,10 @@ struct Keeper {
     failure: watch::Sender<Option<String>>,
     /// Whether its last try to open its journal has failed.
     cannot_open: AtomicBool,
+    revocations: Revocations,
+    /// As [`Status::elections`].
+    elections: AtomicU64,
+    version: &'static str,
 }
 
 #[derive(Clone)]
@@ -357,6 +376,8 @@ impl Keeper {
             is_full: self.inputs.is_disk_full(),
             disk_problem: self.inputs.disk.problem(),
             last_failure: self.failure.borrow().clone(),
+            version: Some(self.version.into()),
+            elections: self.elections.load(Relaxed),
         }
     }
 }

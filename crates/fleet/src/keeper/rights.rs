@@ -4,16 +4,17 @@ use bytes::Bytes;
 use tidelock_ledger::{Body, Error, Event, Fact, MAX_FACT_BYTES, Result, collect};
 
 use super::inputs::Inputs;
-use crate::Role;
 use crate::wire::refused;
+use crate::{Member, Role};
 
 /// A large fact is read into a keeper's memory to be checked.
 const MAX_LARGE_FACT_BYTES: u64 = 256 << 20;
 /// A worker's is one result, which holds some 250,000 assertions at this size.
 const MAX_RESULT_BYTES: u64 = 16 << 20;
 
-/// Fails unless `encoded` is a well-formed fact that `role` may commit.
-pub async fn check(role: Role, encoded: &Bytes, inputs: &Inputs) -> Result<()> {
+/// Fails unless `encoded` is a well-formed fact that `member` may commit.
+pub async fn check(member: &Member, encoded: &Bytes, inputs: &Inputs) -> Result<()> {
+    let role = member.role;
     if encoded.len() > MAX_FACT_BYTES {
         return Err(refused("a fact is too large"));
     }
@@ -33,6 +34,12 @@ pub async fn check(role: Role, encoded: &Bytes, inputs: &Inputs) -> Result<()> {
         large.check_against(&fact)?;
         fact = large;
     }
+    // An order with no policy only notes which seeds were asked for, and takes no share.
+    if let Body::Order(order) = &fact.body
+        && !order.policy.is_empty()
+    {
+        member.may_order_for(&order.user).map_err(refused)?;
+    }
     may_commit(role, &fact).then_some(()).ok_or_else(|| forbidden(role, "commit such a fact"))
 }
 
@@ -48,6 +55,8 @@ fn may_commit(role: Role, fact: &Fact) -> bool {
         (Role::Owner, Body::JournalSkipped(_) | Body::JournalMerged(_) | Body::Deleted { .. }) => {
             false
         }
+        // Or else the thief of one plan could shut out everybody else.
+        (Role::Owner, Body::Revoked(_)) => false,
         (Role::Owner, _) => true,
         // A worker says what it has run and stored. It orders no run and no deletion, and gives no input.
         (Role::Worker, _) if fact.sweep.is_none() => false,

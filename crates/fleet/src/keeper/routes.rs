@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use tidelock_ledger::{Error, Hash, Result};
+use tidelock_ledger::{Error, Hash, Result, Revocation};
 use tower::ServiceExt;
 use tracing::warn;
 
@@ -23,7 +23,7 @@ use super::peers::{
 use super::rights::{self, forbidden};
 use super::{Keeper, clocks, merge, relay, sponsor};
 use crate::wire::{self, Appended, Position, Voucher, refused, unavailable};
-use crate::{Member, Role, upload};
+use crate::{Certificate, Member, Role, gate, upload};
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A client sends a batch of facts or of receipts, and at most one more receipt.
@@ -80,6 +80,7 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
     };
     Router::new()
         .route(wire::STATUS, get(status))
+        .route(gate::REVOCATIONS, post(revocations))
         .merge(ledger)
         .merge(
             peer_routes()
@@ -91,9 +92,16 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
         .with_state(keeper.clone())
 }
 
-/// Returns the ledger, if it has been at every position that the client says it was told of.
-async fn ledger_for(keeper: &Arc<Keeper>, headers: &HeaderMap) -> Answer<OwnLedger> {
+/// Returns the ledger, if it hasn't revoked the `client`, and has been at every position that the client says
+/// it was told of.
+async fn ledger_for(
+    keeper: &Arc<Keeper>,
+    client: &Certificate,
+    headers: &HeaderMap,
+) -> Answer<OwnLedger> {
     let ledger = OwnLedger::for_client(keeper)?;
+    keeper.revocations.catch_up(&ledger.facts).await?;
+    keeper.revocations.gate.admit(client).map_err(refused)?;
     let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;
     let told: Vec<Position> = told.split_terminator(',').map(str::parse).collect::<Result<_>>()?;
     let knows_all = || told.iter().all(|&position| ledger.facts.has_been_at(position));
@@ -104,8 +112,16 @@ async fn ledger_for(keeper: &Arc<Keeper>, headers: &HeaderMap) -> Answer<OwnLedg
     Ok(ledger)
 }
 
+async fn revocations(State(keeper): State<Arc<Keeper>>) -> Answer<Json<Vec<Revocation>>> {
+    let ledger = OwnLedger::for_client(&keeper)?;
+    ledger.barrier().await?;
+    keeper.revocations.catch_up(&ledger.facts).await?;
+    Ok(Json(keeper.revocations.gate.revocations()))
+}
+
 async fn with_ledger(
     State(keeper): State<Arc<Keeper>>,
+    Extension(client): Extension<Certificate>,
     Extension(role): Extension<Role>,
     mut request: Request,
     next: Next,
@@ -113,7 +129,7 @@ async fn with_ledger(
     if role == Role::Shelf {
         return Err(forbidden(role, "use the ledger").into());
     }
-    let ledger = ledger_for(&keeper, request.headers()).await?;
+    let ledger = ledger_for(&keeper, &client, request.headers()).await?;
     request.extensions_mut().insert(ledger);
     // An idle keeper's rounds touch no disk, so it goes on serving, and its client would go on waiting.
     tokio::select! {
@@ -124,15 +140,15 @@ async fn with_ledger(
 
 async fn append(
     Extension(ledger): Extension<OwnLedger>,
-    Extension(role): Extension<Role>,
+    Extension(member): Extension<Member>,
     body: Bytes,
 ) -> Answer<Bytes> {
-    if role == Role::Reader {
-        return Err(forbidden(role, "commit a fact").into());
+    if member.role == Role::Reader {
+        return Err(forbidden(member.role, "commit a fact").into());
     }
     let facts: Vec<Bytes> = wire::decode(&body)?;
     for fact in &facts {
-        rights::check(role, fact, &ledger.keeper.inputs).await?;
+        rights::check(&member, fact, &ledger.keeper.inputs).await?;
     }
     let position = ledger.commit(facts.clone()).await?;
     let Voucher { signature, ties } = ledger.vouch(&facts, None, position)?;
@@ -300,10 +316,11 @@ fn peer_routes() -> Router<Arc<Keeper>> {
 async fn duty(
     State(keeper): State<Arc<Keeper>>,
     Extension(caller): Extension<Member>,
+    Extension(client): Extension<Certificate>,
     request: Request,
 ) -> Answer<Response> {
     let not_elected = || Failure::from(unavailable("it is not the elected keeper"));
-    ledger_for(&keeper, request.headers()).await?;
+    ledger_for(&keeper, &client, request.headers()).await?;
     let mut offices = keeper.office.subscribe();
     let office = offices.borrow_and_update().clone().filter(|office| office.is_held());
     let Some(office) = office else {

@@ -3,6 +3,7 @@
 
 mod copies;
 mod folder;
+mod revocations;
 mod routes;
 mod tampering;
 
@@ -19,6 +20,7 @@ use tracing::warn;
 
 use self::copies::Copies;
 use self::folder::Folder;
+use self::revocations::Revocations;
 pub(crate) use self::routes::{SIZES, UNREADABLE};
 use crate::disk::Disk;
 use crate::{Address, Client, Plan, Role, audit, listener, random_hex};
@@ -94,9 +96,12 @@ impl Shelf {
                 }
             }
         };
+        let revocations = Revocations::default();
+        let routes = revocations.guard(routes::all(shared.clone()));
         tokio::select! {
-            never = listener::serve(listener, tls, routes::all(shared.clone())) => match never {},
-            never = announce(keepers, address) => match never {},
+            never = listener::serve(listener, tls, revocations.gate.clone(), routes) => match never {},
+            never = revocations.follow(&keepers) => match never {},
+            never = announce(keepers.clone(), address) => match never {},
             never = shared.disk.keep_trying() => match never {},
             error = watching => error,
         }

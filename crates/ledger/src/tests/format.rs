@@ -96,6 +96,7 @@ fn facts() -> Vec<Fact> {
         Body::JournalGivenUp(skipped),
         Body::ShelfJoined { name: "s1".into(), address: "a:7410".into() },
         Body::ShelfRetired { name: "s1".into() },
+        Body::Revoked(Revocation { name: "ann".into(), serial: 9 }),
     ];
     let of_sweep = attempts.chain(of_sweep).map(|body| Fact::of_sweep(sweep, body));
     of_sweep.chain(of_fleet.map(Fact::of_fleet)).collect()

@@ -36,7 +36,12 @@ pub struct Keeper {
 impl Keeper {
     pub fn execute(self) -> Result<Exit> {
         let plan = Plan::read(&self.plan).map_err(bad_input)?;
-        let options = Options { without: self.without, give_up: self.give_up, listen: self.listen };
+        let options = Options {
+            without: self.without,
+            give_up: self.give_up,
+            listen: self.listen,
+            version: tidelock_runner::version(),
+        };
         let duties = duties(&plan)?;
         log_json();
         let None = until_signal(async {

@@ -4,6 +4,7 @@ mod gauges;
 mod keeper;
 mod mending;
 mod plan;
+mod revoke;
 mod shelf;
 mod status;
 
@@ -26,6 +27,7 @@ pub enum FleetCommand {
     Status(status::Status),
     Audit(mending::Audit),
     Retire(mending::Retire),
+    Revoke(revoke::Revoke),
 }
 
 impl FleetCommand {
@@ -37,6 +39,7 @@ impl FleetCommand {
             Self::Status(command) => command.execute(),
             Self::Audit(command) => command.execute(),
             Self::Retire(command) => command.execute(),
+            Self::Revoke(command) => command.execute(),
         }
     }
 }

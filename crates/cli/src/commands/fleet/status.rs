@@ -187,7 +187,7 @@ fn write_keeper(
 ) -> fmt::Result {
     let KeeperLine { name, address, status, problem } = line;
     write!(out, "keeper {name:<4} {address:<21} ")?;
-    let Some(keeper::Status { standing, facts, is_full, disk_problem, last_failure }) = status
+    let Some(keeper::Status { standing, facts, is_full, disk_problem, last_failure, .. }) = status
     else {
         return writeln!(out, "silent: {}", problem.as_deref().unwrap_or_default());
     };

@@ -11,6 +11,11 @@ command -v jq > /dev/null || { echo "error: this script needs jq" >&2; exit 2; }
 for name in report.html results.jsonl results.xml failure.html failure.bundle; do
     if [ -e "$out/$name" ] || [ -L "$out/$name" ]; then echo "error: $out/$name already exists" >&2; exit 2; fi
 done
+known=() previous=
+for argument in "$@"; do
+    if [ "$previous" = --known ]; then known+=(--known "$argument"); elif [[ $argument == --known=* ]]; then known+=("$argument"); fi
+    previous=$argument
+done
 "$tidelock" doctor "$scenario"
 mkdir -p "$out"
 
@@ -22,8 +27,8 @@ if [ "$status" = 2 ]; then exit 2; fi
 
 # What the hunt has found must not be lost if a later step fails.
 trap 'trap - EXIT; echo "The store is kept in $work/store" >&2; exit $((status ? status : 4))' ERR
-"$tidelock" report "$work/store" --out "$out/report.html"
-"$tidelock" results "$work/store" --json --junit "$out/results.xml" > "$out/results.jsonl" || true
+"$tidelock" report "$work/store" "${known[@]}" --out "$out/report.html"
+"$tidelock" results "$work/store" "${known[@]}" --json --junit "$out/results.xml" > "$out/results.jsonl" || true
 if [ "$status" = 0 ]; then exit 0; fi
 
 # Prints the command that shows the failure of the bundle $1 again.
@@ -39,7 +44,8 @@ replay() {
 
 read -r seed digest branches < <(
     jq --slurp --raw-output '
-        map(select(.outcome != "passed")) | sort_by(.undecided == true, .outcome != "failed")[0] // {} |
+        def is_smallest: . as $run | any(.findings[]?; .standing != "ongoing" and [.smallest | .seed_text, .digest] == [$run.seed_text, $run.digest]);
+        map(select(.outcome != "passed")) | sort_by(.undecided == true, .standing == "ongoing", .outcome != "failed", (is_smallest | not))[0] // {} |
         "\(.seed_text // "") \(.digest // "") \(.branches // [] | map("+") | join(""))"' "$out/results.jsonl"
 )
 if [ -n "$seed" ]; then
@@ -48,7 +54,7 @@ if [ -n "$seed" ]; then
     echo "To see it again on any machine: $(replay failure.bundle)"
 fi
 
-# The commands in results.xml need the store. So each case gets one that replays a bundle of its first run.
+# The commands in results.xml need the store. So each case gets one that replays a bundle of its smallest run.
 command='^(.*>)?tidelock fetch .* --seed ([0-9]+)( --digest ([0-9a-f]+))? --out [^ ]+ &amp;&amp; tidelock replay [^<]+(.*)$'
 while IFS= read -r line; do
     if ! [[ $line =~ $command ]]; then printf '%s\n' "$line"; continue; fi

@@ -79,3 +79,22 @@ fn no_checkers_are_advised_for_another_checks_failure() {
     bench.write("s.yaml", alone("true", "") + "checks: [{ history: linearizable }]");
     act(&bench, "--runs 2 --jobs 1").expect(1).says("replay failure.bundle\n");
 }
+
+#[test]
+fn a_known_failure_fails_no_job_and_the_bundle_is_of_a_new_one() {
+    let bench = Bench::default();
+    let checks = "checks: [{ must_not_print: OLD, name: old }, { must_not_print: NEW, name: new }]";
+    bench.write("s.yaml", alone("perl", "/scenario/draw.pl") + checks);
+    bench.write("known.yaml", "- signature: check `old`");
+    bench.write("draw.pl", "print qq(OLD\\n)");
+    act(&bench, "--runs 2 --jobs 1 --known known.yaml").expect(0);
+    assert!(
+        fs::read_to_string(bench.path("out/report.html"))
+            .unwrap()
+            .contains(r#""standing":"ongoing""#)
+    );
+    fs::remove_dir_all(bench.path("out")).unwrap();
+    bench.write("draw.pl", "print qq(OLD\\n); print qq(NEW\\n) if rand() < 0.2");
+    act(&bench, "--runs 30 --jobs 1 --keep-going --known=known.yaml").expect(1);
+    bench.tidelock("replay out/failure.bundle").expect(0).says("check `new`");
+}

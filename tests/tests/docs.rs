@@ -102,6 +102,11 @@ fn a_first_run_goes_as_it_is_shown() {
 }
 
 #[test]
+fn nightly_hunts_go_as_they_are_shown() {
+    follow_in_an_empty_folder(&page("docs/nightly.md"));
+}
+
+#[test]
 fn your_own_system_loses_a_write_until_it_is_fixed() {
     let status =
         [("# exits with 1 if any run fails", "&& status=0 || status=$?; echo exit $status")];
@@ -179,7 +184,7 @@ fn every_command_on_every_page_has_the_options_that_it_is_given() {
             };
             let words = line.split_whitespace().take_while(|word| !["--", "#"].contains(word));
             let words: Vec<&str> = words.collect();
-            let depth = if ["trace", "fleet"].contains(&words[0]) { 2 } else { 1 };
+            let depth = if ["trace", "fleet", "known"].contains(&words[0]) { 2 } else { 1 };
             let is_name = |word: &&&str| word.bytes().all(|it| it.is_ascii_lowercase());
             let command = Vec::from_iter(words.iter().take(depth).take_while(is_name).copied());
             let help = helps

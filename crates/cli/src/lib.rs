@@ -74,6 +74,8 @@ enum Command {
     #[command(subcommand)]
     Fleet(commands::fleet::FleetCommand),
     Results(commands::results::Results),
+    #[command(subcommand)]
+    Known(commands::known::KnownCommand),
     Fetch(commands::fetch::Fetch),
     Collect(commands::collect::Collect),
     Explain(commands::explain::Explain),
@@ -109,7 +111,7 @@ impl Command {
             Self::Replay(_) | Self::Shell(_) => "checking the run and its inputs",
             Self::Sweep(_) | Self::Hunt(_) => "reading the scenario's files",
             Self::Bundle(_) => "bundling",
-            Self::Results(_) => "reading the store",
+            Self::Results(_) | Self::Known(_) => "reading the store",
             Self::Fetch(_) => "fetching",
             Self::Verify(_) => "verifying",
             Self::Diff(_) => "comparing",
@@ -139,6 +141,7 @@ impl Command {
             #[cfg(feature = "fleet")]
             Self::Fleet(command) => command.execute(),
             Self::Results(command) => command.execute(),
+            Self::Known(command) => command.execute(),
             Self::Fetch(command) => command.execute(),
             Self::Collect(command) => command.execute(),
             Self::RunForWorker(checkers) => {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use tidelock_inputs::Source;
+use tidelock_report::triage::Shrunk;
 use tidelock_runner::{Recipe, user_cache, work_cache};
 use tidelock_sweep::{CopiedInputs, Sweep, receipts_folder};
 use tidelock_trace::{Digest, Manifest};
@@ -19,6 +20,7 @@ use crate::sweeping::{StoreAddress, block_on, default_cache};
 /// In the user's cache, this holds the path of the scenario file that the user named to make the run.
 const MADE: &str = "made";
 const EXPLAINED: &str = "explained";
+const SHRUNK: &str = "shrunk";
 /// The location of the store that has the run's inputs.
 const FETCHED: &str = "fetched";
 /// The path of the file that leads to that store's fleet, or nothing.
@@ -63,6 +65,28 @@ pub fn note_explanation(manifest: &Manifest, json: &str) {
 
 pub fn explanation(manifest: &Manifest) -> Option<serde_json::Value> {
     serde_json::from_str(&read(EXPLAINED, manifest)?).ok()
+}
+
+fn shrunk_folder(signature: &str) -> Option<PathBuf> {
+    Some(records()?.join(SHRUNK).join(Digest::of(signature.as_bytes()).to_string()))
+}
+
+/// Keeps what `shrink` has made of the failure with `signature` in the run `original`, for the report of its store.
+pub fn note_shrunk(original: &Manifest, signature: &str, shrunk: &Shrunk) {
+    if let (Some(folder), Ok(json)) = (shrunk_folder(signature), serde_json::to_vec(shrunk)) {
+        fs::create_dir_all(&folder).ok();
+        private::write(&folder.join(original.digest.to_string()), json).ok();
+    }
+}
+
+/// Returns each such result, after the digest of its original.
+pub fn shrunk_runs(signature: &str) -> Vec<(String, Shrunk)> {
+    let entries = shrunk_folder(signature).and_then(|folder| fs::read_dir(folder).ok());
+    let read = |entry: fs::DirEntry| {
+        let shrunk = serde_json::from_slice(&fs::read(entry.path()).ok()?).ok()?;
+        Some((entry.file_name().into_string().ok()?, shrunk))
+    };
+    entries.into_iter().flatten().flatten().filter_map(read).collect()
 }
 
 pub fn note_made(manifest: &Manifest, scenario: &Path) {

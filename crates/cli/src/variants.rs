@@ -2,6 +2,7 @@
 //! scenario in child processes.
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -91,23 +92,34 @@ impl Subject {
             let help = "`tidelock sweep` finds seeds that fail";
             return Err(Error::new(Exit::BadInput, problem).help(help));
         };
-        let listed: String =
-            all.iter().map(|signature| format!("\n  {}", Escaped::field(signature))).collect();
         let Some(wanted) = &self.failure else {
             if all.len() > 1 {
-                note(format_args!("note: taking the first of these; see --failure:{listed}"));
+                note(format_args!(
+                    "note: taking the first of these; see --failure:{}",
+                    listed(&all)
+                ));
             }
             return Ok(earliest.clone());
         };
-        match Vec::from_iter(all.iter().filter(|it| it.contains(wanted)))[..] {
-            _ if all.contains(wanted) => Ok(wanted.clone()),
-            [only] => Ok(only.clone()),
-            _ => {
-                let problem = format_args!("{wanted:?} doesn't pick one failure of {run}:{listed}");
-                Err(Error::new(Exit::BadInput, problem).help("give more of one of those"))
-            }
+        pick_signature(&all, wanted, run)
+    }
+}
+
+/// Returns the one of `all` the signatures of `owner` that is `wanted`, or that alone has it as a part.
+pub fn pick_signature(all: &[String], wanted: &String, owner: impl Display) -> Result<String> {
+    match Vec::from_iter(all.iter().filter(|signature| signature.contains(wanted)))[..] {
+        _ if all.contains(wanted) => Ok(wanted.clone()),
+        [only] => Ok(only.clone()),
+        _ => {
+            let problem =
+                format_args!("{wanted:?} doesn't pick one failure of {owner}:{}", listed(all));
+            Err(Error::new(Exit::BadInput, problem).help("give more of one of those"))
         }
     }
+}
+
+fn listed(signatures: &[String]) -> String {
+    signatures.iter().map(|signature| format!("\n  {}", Escaped::field(signature))).collect()
 }
 
 impl Case {

@@ -7,16 +7,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde_json::json;
+use serde_json::value::{RawValue, to_raw_value};
 use tidelock_report::SeedOutcome;
+use tidelock_report::triage::{Novelty, Triage};
 use tidelock_runner::is_about_input;
 use tidelock_scenario::Branch;
 use tidelock_sweep::{History, Policy, RunName, RunResult, Seeds, State, Survey, Sweep};
 use tidelock_trace::{Digest, Outcome};
 use tidelock_untrusted::Escaped;
 
-use crate::Status;
 use crate::tested;
 use crate::verdicts;
+use crate::{Known, Status};
 
 /// One word for where a seed stands.
 pub fn status(state: &State) -> &'static str {
@@ -142,20 +144,36 @@ struct FinishedLine<'a> {
     cpu_total_s: f64,
     digest: Digest,
     failures: &'a [String],
+    /// What all the store's runs say of each of its failures.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    findings: Vec<&'a RawValue>,
     finished_ms: u64,
     outcome: Outcome,
     run_ms: u64,
     seed: u64,
     /// For `jq` and JavaScript, which round large numbers.
     seed_text: String,
+    /// With `--known`, if it has a failure: `ongoing` if all its failures are known, and otherwise `new`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    standing: Option<Novelty>,
     started_ms: u64,
     state: &'static str,
     undecided: bool,
     worker: &'a str,
 }
 
+/// A store's findings as JSON, by their signatures.
+pub struct FindingsJson<'a>(BTreeMap<&'a str, Box<RawValue>>);
+
+impl<'a> From<&'a Triage> for FindingsJson<'a> {
+    fn from(triage: &'a Triage) -> Self {
+        let json = |finding| to_raw_value(finding).expect("it is plain data");
+        Self(triage.findings.iter().map(|finding| (&*finding.signature, json(finding))).collect())
+    }
+}
+
 /// Only a finished seed has an `outcome`.
-pub fn to_json(history: &History) -> String {
+pub fn to_json(history: &History, findings: &FindingsJson<'_>, known: Option<&Known>) -> String {
     let (&RunName { seed, ref branches }, state) = (&history.name, history.state());
     let State::Finished(result) = state else {
         let line = json!({
@@ -174,11 +192,18 @@ pub fn to_json(history: &History) -> String {
         cpu_total_s: history.cost().as_secs_f64(),
         digest: result.digest,
         failures: &failures,
+        findings: failures
+            .iter()
+            .filter_map(|signature| Some(&**findings.0.get(&**signature)?))
+            .collect(),
         finished_ms: result.finished_ms,
         outcome,
         run_ms: result.run_ms,
         seed,
         seed_text: seed.to_string(),
+        standing: known
+            .filter(|_| history.has_failed())
+            .map(|known| if known.is_news(history) { Novelty::New } else { Novelty::Ongoing }),
         started_ms: result.started_ms,
         state: "finished",
         undecided: outcome != result.outcome,
@@ -198,7 +223,7 @@ fn for_scripts(result: &RunResult) -> (Outcome, Vec<String>) {
         }
         Outcome::Undecided => {
             let unmet = result.sometimes.iter().filter(|&(it, met)| !met && is_about_input(it));
-            (Outcome::Failed, unmet.map(|(claim, _)| format!("not met: {claim}")).collect())
+            (Outcome::Failed, unmet.map(|(claim, _)| Unmet::signature(claim)).collect())
         }
     }
 }
@@ -221,8 +246,14 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
     }
 }
 
-/// The seeds that have not passed, under each of their causes, and then the totals.
-pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -> String {
+/// The seeds that have not passed, under each of their causes, then the lines of `comparison`, and the totals.
+pub fn summary(
+    sweep: &Sweep,
+    survey: &Survey,
+    policy: &Policy,
+    unmet: &Unmet,
+    comparison: &str,
+) -> String {
     /// Of a cause's seeds, this many get their command spelled out.
     const COMMANDS: usize = 10;
     let mut groups = BTreeMap::<_, Vec<RunName>>::new();
@@ -250,7 +281,9 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
     }
     text += &verdicts::allowed(survey.values());
     text += &tested::summary(&tested::count(survey.values()));
-    unmet.lines().fold(text, |text, line| text + &line + "\n") + &totals(survey.values())
+    unmet.lines().fold(text, |text, line| text + &line + "\n")
+        + comparison
+        + &totals(survey.values())
 }
 
 /// The assertions that must be met sometimes, and that no result has met.
@@ -281,6 +314,20 @@ impl Unmet {
 
     pub fn is_failure(&self) -> bool {
         !self.names.is_empty() && !self.is_undecided
+    }
+
+    /// The same, but for the assertions that are `known` to be unmet.
+    pub fn is_new_failure(&self, known: &Known) -> bool {
+        self.is_failure() && self.signatures().any(|signature| known.record(&signature).is_none())
+    }
+
+    pub fn signatures(&self) -> impl Iterator<Item = String> {
+        self.names.iter().map(|name| Self::signature(name))
+    }
+
+    /// Returns the name under which it can be known that no run meets `claim`.
+    pub fn signature(claim: &str) -> String {
+        format!("not met: {claim}")
     }
 
     pub fn lines(&self) -> impl Iterator<Item = String> {
@@ -328,14 +375,14 @@ pub fn status_of_all(
     runs: impl Iterator<Item = Arc<History>>,
     policy: &Policy,
     has_unmet_assertion: bool,
+    known: &Known,
 ) -> Status {
     let (mut has_stopped, mut are_complete) = (false, None);
     for run in runs {
-        if has_only_stopped(&run) {
-            has_stopped = true;
-        } else if run.has_failed() {
+        if known.is_exceeded_by(&run) {
             return Status::Failed;
         }
+        has_stopped |= result_of(&run).is_some_and(|result| result.outcome == Outcome::Stopped);
         *are_complete.get_or_insert(true) &= is_complete(&run, policy);
     }
     if has_stopped {
@@ -347,12 +394,6 @@ pub fn status_of_all(
     } else {
         Status::Passed
     }
-}
-
-/// Whether it met a named error, and no failure before that.
-fn has_only_stopped(history: &History) -> bool {
-    let (State::Finished(run) | State::Unreachable(run)) = history.state() else { return false };
-    run.outcome == Outcome::Stopped && run.failures.len() <= 1
 }
 
 /// In order. A store may ask for millions of seeds, so their empty histories are made one at a time.

@@ -5,14 +5,18 @@
 //! from the results, so a hunt goes on from its store alone. `docs/hunting.md` has the rest.
 
 pub mod budget;
+mod examples;
 mod exposure;
 pub mod findings;
 mod fresh;
+mod grep;
+mod known;
 mod like;
 mod odds;
 mod search;
 mod tally;
 pub mod tested;
+mod triage;
 pub mod verdicts;
 
 use tidelock_runner::Moment;
@@ -20,10 +24,13 @@ use tidelock_sweep::{Choice, RunName};
 
 pub use crate::exposure::{Baseline, Exposure, Kinds, OldTrial};
 pub use crate::fresh::FreshSeeds;
+pub use crate::grep::Query;
+pub use crate::known::{Known, with_entries};
 pub use crate::like::Like;
 pub use crate::odds::{Comparison, Rate};
 pub use crate::search::Search;
 pub use crate::tally::{Goal, Tally};
+pub use crate::triage::Sorted;
 
 /// What the runs of a hunt or a sweep come to as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -61,13 +61,29 @@ impl Rate {
     }
 
     /// The chance of so few failures, if the rate were that of `before` (Fisher, one-sided).
-    fn chance_if_same_as(self, before: Self) -> f64 {
+    pub(crate) fn chance_if_same_as(self, before: Self) -> f64 {
         let failures = self.failures + before.failures;
         let all = log_choose(self.runs + before.runs, failures);
         let split =
             |k| (log_choose(self.runs, k) + log_choose(before.runs, failures - k) - all).exp();
         (failures.saturating_sub(before.runs)..=self.failures).map(split).sum::<f64>().min(1.0)
     }
+}
+
+fn luck(chance: f64) -> String {
+    match chance {
+        ..1e-9 => "less than once in a billion times".into(),
+        _ => format!("once in {:.0} times", 1.0 / chance),
+    }
+}
+
+/// Says what it shows that none of so many `runs` had a failure, which an unchanged rate gives with this `chance`.
+pub(crate) fn of_absence(runs: u64, chance: f64) -> String {
+    let (verdict, luck) = match chance {
+        ..DOUBT => ("fixed, or at least rarer", luck(chance)),
+        _ => ("it may still be there", format!("{:.0}% of the time", 100.0 * chance)),
+    };
+    format!("{verdict}: an unchanged rate would give none in {runs} runs {luck}")
 }
 
 impl fmt::Display for Rate {
@@ -99,11 +115,7 @@ impl fmt::Display for Comparison {
         }
         writeln!(f, "now:    {now}")?;
         let chance = before.map_or(1.0, |before| at_worst.chance_if_same_as(before));
-        let luck = match chance {
-            ..1e-9 => "less than once in a billion times".into(),
-            _ => format!("once in {:.0} times", 1.0 / chance),
-        };
-        let unchanged = format!("an unchanged rate would give so few failures {luck}");
+        let unchanged = format!("an unchanged rate would give so few failures {}", luck(chance));
         match (now.failures > 0, chance < DOUBT, before) {
             (true, true, _) => return write!(f, "not fixed, only rarer: {unchanged}"),
             (true, false, None) => return write!(f, "not fixed"),

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Baseline, Comparison, Kinds, Rate, Strategy};
+use crate::{Baseline, Comparison, Kinds, Known, Rate, Strategy};
 use regex::Regex;
 use tidelock_report::Tested;
 use tidelock_sweep::{Choice, Guide, History, Policy, RunName, Seeds, State, Survey, Sweep};
@@ -30,12 +30,15 @@ pub struct Goal {
     pub signatures: Option<Regex>,
     /// How many runs with such a failure are enough.
     pub failures: u64,
+    /// These are not looked for, and fail no run.
+    pub known: Known,
 }
 
 impl Goal {
     pub fn is_met_by(&self, signatures: &[String]) -> bool {
         signatures
             .iter()
+            .filter(|signature| !self.known.excuses(signature))
             .any(|it| self.signatures.as_ref().is_none_or(|wanted| wanted.is_match(it)))
     }
 }
@@ -64,6 +67,8 @@ struct Totals {
     rate: Rate,
     /// Those that had only other failures.
     failed_otherwise: u64,
+    /// Those that had only known ones.
+    failed_as_known: u64,
     /// Those that had no failure, and yet did not pass.
     undecided: u64,
     /// What struck in each of the runs that gave a result.
@@ -155,6 +160,9 @@ impl Tally {
         let mut text =
             format!("{runs} runs ({branches} branches) in {spent:.1} of {budget} core-s");
         write!(text, ", {failures} found").ok();
+        if let known @ 1.. = self.totals.failed_as_known {
+            write!(text, ", {known} known").ok();
+        }
         let lacking =
             if self.has_found_enough() { self.totals.lost } else { self.without_result() };
         if lacking > 0 {
@@ -163,7 +171,8 @@ impl Tally {
         self.strategy.outlook().into_iter().fold(text, |text, outlook| text + "; " + &outlook)
     }
 
-    pub fn summary(&self) -> String {
+    /// `comparison` has whole lines, on which failures are new.
+    pub fn summary(&self, comparison: &str) -> String {
         let mut text = String::new();
         for ((status, cause), Find { runs, command }) in &self.totals.finds {
             let noun = if *runs == 1 { "run" } else { "runs" };
@@ -187,7 +196,7 @@ impl Tally {
                 false => writeln!(text, "note: no run met the assertion {name:?}").ok(),
             };
         }
-        text + &self.status()
+        text + comparison + &self.status()
     }
 
     pub fn has_found_only_others(&self) -> bool {
@@ -197,7 +206,7 @@ impl Tally {
     /// Whether it has found nothing, while no run has met some assertion, or given a check its input.
     fn is_blind(&self) -> bool {
         let Totals { rate, unmet, .. } = &self.totals;
-        rate.failures == 0 && unmet.is_failure()
+        rate.failures == 0 && unmet.is_new_failure(&self.goal.known)
     }
 
     /// Returns all the runs that the hunt has ever chosen. One with no result may be the very one that fails.
@@ -207,16 +216,21 @@ impl Tally {
 
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it has been resumed.
     pub fn conclude(&mut self, runs: &[Arc<History>]) -> Status {
-        let known = std::mem::take(&mut self.totals).finds;
+        let earlier = std::mem::take(&mut self.totals).finds;
         self.totals.tested = tested::count(runs.iter().cloned());
         runs.iter().for_each(|history| self.count(history, false));
         self.totals.unmet = Unmet::of(runs.iter().cloned(), self.is_partial);
         for (trouble, find) in &mut self.totals.finds {
             // The run that was announced stays the one to look at.
-            let announced = known.get(trouble).and_then(|it| it.command.clone());
+            let announced = earlier.get(trouble).and_then(|it| it.command.clone());
             find.command = announced.or(find.command.take());
         }
-        findings::status_of_all(runs.iter().cloned(), &self.policy, self.is_blind())
+        findings::status_of_all(
+            runs.iter().cloned(),
+            &self.policy,
+            self.is_blind(),
+            &self.goal.known,
+        )
     }
 
     fn count(&mut self, history: &History, announces: bool) {
@@ -230,7 +244,10 @@ impl Tally {
             totals.rate.runs += 1;
             totals.struck.push(Kinds::in_run(&result.tested));
             totals.rate.failures += u64::from(is_wanted);
-            totals.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
+            let has_failed_otherwise = !is_wanted && !result.failures.is_empty();
+            let is_news = self.goal.known.is_news(history);
+            totals.failed_otherwise += u64::from(has_failed_otherwise && is_news);
+            totals.failed_as_known += u64::from(has_failed_otherwise && !is_news);
             let is_undecided = result.failures.is_empty() && result.outcome != Outcome::Passed;
             totals.undecided += u64::from(!is_wanted && is_undecided);
             totals.branches += u64::from(!history.name.branches.is_empty());

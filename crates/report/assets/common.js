@@ -30,6 +30,10 @@ const seconds = (ns, digits = 3) => `${(ns / 1e9).toFixed(digits)} s`;
 const duration = (ns) => (ns >= 1e9 ? seconds(ns, 1) : `${(ns / 1e6).toFixed(1)} ms`);
 const quoted = (word) => (/^[\w./:,@-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
+// Colours are dropped. Other controls, and marks that reorder text, are shown for what they are.
+const harmless = (text) => text.replace(/\x1b\[[0-9;]*m/g, "").replace(/\r\n/g, "\n")
+  .replace(/[\x00-\x08\x0b-\x1f\x7f\u202a-\u202e\u2066-\u2069]/g, (it) => `\\u{${it.charCodeAt(0).toString(16)}}`);
+
 function scaled(number, unit) {
   const power = Math.min(4, Math.max(0, Math.floor(Math.log10(number) / 3)));
   return `${Number((number / 1000 ** power).toPrecision(3))} ${["", "k", "M", "G", "T"][power]}${unit}`;

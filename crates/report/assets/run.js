@@ -71,10 +71,6 @@ function linksSection() {
   ], links, { first: 8 }));
 }
 
-// Colours are dropped. Other controls, and marks that reorder text, are shown for what they are.
-const harmless = (text) => text.replace(/\x1b\[[0-9;]*m/g, "").replace(/\r\n/g, "\n")
-  .replace(/[\x00-\x08\x0b-\x1f\x7f\u202a-\u202e\u2066-\u2069]/g, (it) => `\\u{${it.charCodeAt(0).toString(16)}}`);
-
 function outputOf({ pieces, gaps }) {
   let isLineStart = true;
   const followsGap = (place) => gaps.some(([, end]) => (pieces[place - 1]?.[0] ?? -1) < end && end <= pieces[place][0]);

@@ -66,7 +66,10 @@ impl Suite<'_> {
                 Standing::Passed => format!("<system-out>{message}</system-out>"),
                 Standing::Failed => format!(r#"<failure message="{message}">{details}</failure>"#),
                 Standing::Error => format!(r#"<error message="{message}">{details}</error>"#),
-                Standing::Skipped => format!(r#"<skipped message="{message}"/>"#),
+                Standing::Skipped if details.is_empty() => {
+                    format!(r#"<skipped message="{message}"/>"#)
+                }
+                Standing::Skipped => format!(r#"<skipped message="{message}">{details}</skipped>"#),
             };
             writeln!(
                 out,

@@ -7,6 +7,7 @@ pub mod junit;
 mod page;
 mod run;
 mod sweep;
+pub mod triage;
 
 pub use run::run_report;
 pub use sweep::{Seed, SeedOutcome, Tested, sweep_report};

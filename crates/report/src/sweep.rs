@@ -6,6 +6,7 @@ use serde::Serialize;
 use tidelock_trace::Outcome;
 
 use crate::page::page;
+use crate::triage::Triage;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seed {
@@ -67,6 +68,7 @@ struct Data<'a> {
     totals: &'a str,
     notes: &'a [String],
     tested: &'a Tested,
+    triage: &'a Triage,
     groups: Vec<Group<'a>>,
 }
 
@@ -87,6 +89,7 @@ pub fn sweep_report(
     seeds: &[Seed],
     notes: &[String],
     tested: &Tested,
+    triage: &Triage,
 ) -> String {
     let mut sorted: Vec<&Seed> = seeds.iter().collect();
     sorted.sort_by_key(|seed| seed.seed);
@@ -106,5 +109,8 @@ pub fn sweep_report(
     }
     let mut groups: Vec<_> = groups.into_values().collect();
     groups.sort_by_key(|group| (group.outcome, std::cmp::Reverse(group.seeds.len())));
-    page(&Data { title, totals, notes, tested, groups }, &[include_str!("../assets/sweep.js")])
+    page(
+        &Data { title, totals, notes, tested, triage, groups },
+        &[include_str!("../assets/triage.js"), include_str!("../assets/sweep.js")],
+    )
 }

@@ -167,7 +167,14 @@ fn a_sweep_of_100_000_seeds_makes_a_small_page() {
         Seed { seed, outcome, signatures, replay: format!("replay seed {seed}!") }
     };
     let seeds: Vec<_> = (1..100_000).chain([u64::MAX]).map(seed).collect();
-    let page = sweep_report(HOSTILE, "the totals", &seeds, &["a note".into()], &Default::default());
+    let page = sweep_report(
+        HOSTILE,
+        "the totals",
+        &seeds,
+        &["a note".into()],
+        &Default::default(),
+        &Default::default(),
+    );
     assert!(page.len() < 1 << 20);
     let body = shown(&page, &type_in("98041"));
     assert_has(&body, &["99,950", "1 in 2,000", "replay seed 41!", "replay seed 98041!", "a note"]);
@@ -192,6 +199,34 @@ fn a_rate_counts_only_seeds_that_have_run() {
         &(1..=2000).map(seed).collect::<Vec<_>>(),
         &[],
         &Default::default(),
+        &Default::default(),
     );
     assert_has(&shown(&page, &type_in("8")), &[">1 in 8<"]);
+}
+
+#[test]
+fn a_new_failure_is_shown_open_and_only_as_text() {
+    use tidelock_report::triage::{Example, Finding, Novelty, TimedLine, Triage};
+    let finding = |signature: &str, standing| {
+        let line =
+            TimedLine { time_ns: Default::default(), host: "db".into(), text: HOSTILE.into() };
+        let example = Example {
+            host: Some("db".into()),
+            at_ns: None,
+            text: format!("the text of {signature}"),
+            source_line: None,
+            last_lines: vec![line],
+            last_faults: Vec::new(),
+        };
+        let (signature, standing) = (signature.into(), Some(standing));
+        Finding { signature, standing, runs: 2, example: Some(example), ..Finding::default() }
+    };
+    let findings = vec![finding("today's", Novelty::New), finding("yesterday's", Novelty::Ongoing)];
+    let triage = Triage { runs: 9, findings, not_seen: Some(Vec::new()), ..Triage::default() };
+    let body = shown(&sweep_report("night", "", &[], &[], &Default::default(), &triage), "");
+    assert_has(
+        &body,
+        &["the text of today's", "db: &lt;/script&gt;", "in 2 of 9 runs", ">yesterday's<"],
+    );
+    assert!(!body.contains("the text of yesterday's"));
 }

@@ -41,6 +41,7 @@ pub mod layers;
 pub mod location;
 mod name;
 pub mod reach;
+mod reading;
 pub mod receipt;
 mod scrub;
 mod seeds;

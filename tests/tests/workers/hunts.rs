@@ -86,3 +86,22 @@ fn a_seed_that_spins_leaves_its_worker_once_its_sweep_is_cancelled() {
     rig.fleet.as_owner("sweep --store store --cancel").expect(0);
     end(rig.sweep("3..4")).expect(0);
 }
+
+#[test]
+fn a_fleets_stores_are_compared_and_searched_by_their_names() {
+    let rig = Rig::start();
+    rig.fleet
+        .bench
+        .write("bad.yaml", tidelock_tests::alone("sh", "-c 'echo fatal: no quorum; exit 1'"));
+    let _worker = rig.spawn_as("one", &worker_command("one"), "true");
+    end(rig.submit("monday", "hunt bad.yaml --store monday --runs 2 --keep-going")).expect(1);
+    let tuesday =
+        rig.submit("tuesday", "hunt bad.yaml --store tuesday --runs 2 --seed 1 --known monday");
+    end(tuesday).expect(0).says("0 new, 1 ongoing");
+    let listed = rig.fleet.as_reader("results tuesday --failures --known monday").expect(0);
+    listed.says("ongoing: ").says("last lines:").says("host: fatal: no quorum");
+    rig.fleet
+        .as_reader("trace output tuesday --grep quorum")
+        .expect(0)
+        .says("found in 2 of 2 failed runs");
+}

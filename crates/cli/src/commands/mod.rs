@@ -16,6 +16,7 @@ pub mod fleet;
 pub mod hunt;
 pub mod import;
 pub mod init;
+pub mod known;
 pub mod replay;
 pub mod report;
 pub mod results;

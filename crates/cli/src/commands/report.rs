@@ -1,11 +1,13 @@
 use std::path::PathBuf;
 
+use tidelock_hunt::Known;
 use tidelock_protocol::call::signature;
 use tidelock_sweep::Sweep;
 use tidelock_untrusted::Escaped;
 
-use crate::error::{Exit, Result};
-use crate::sweeping::{StoreAddress, findings, tested};
+use crate::error::{Error, Exit, Result};
+use crate::sweeping::triage::triage;
+use crate::sweeping::{KnownFailures, StoreAddress, findings, tested};
 use crate::{original, output, provenance};
 
 /// A few bytes of a store can ask for millions of seeds.
@@ -16,8 +18,9 @@ const MAX_PENDING: usize = 100_000;
 #[command(after_help = "\
 The page is one file, and fetches nothing.
 
-Example:
-  tidelock report run41 --out run41.html")]
+Examples:
+  tidelock report run41 --out run41.html
+  tidelock report night.store --known known.yaml --out night.html")]
 pub struct ReportCommand {
     /// A run's folder, or a sweep's store
     #[arg(value_name = "RUN|STORE")]
@@ -28,6 +31,8 @@ pub struct ReportCommand {
     /// The file to make, which must not exist; - is stdout
     #[arg(long, value_name = "FILE.html")]
     out: PathBuf,
+    #[command(flatten)]
+    known: KnownFailures,
 }
 
 impl ReportCommand {
@@ -36,7 +41,17 @@ impl ReportCommand {
             output::write_file(&self.out, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
         };
         match StoreAddress::unless_run(&self.path, self.fleet) {
-            Some(address) => write(address.with_sweep(async |sweep| sweep_page(&sweep).await)?)?,
+            Some(address) => {
+                let known = self.known.read(&address)?;
+                write(address.with_sweep(async |sweep| sweep_page(&sweep, known).await)?)?
+            }
+            None if self.known.is_given() => {
+                let problem = format_args!(
+                    "--known sorts a store's failures, and {} is no store",
+                    self.path.display()
+                );
+                return Err(Error::new(Exit::BadInput, problem));
+            }
             None => {
                 let run = original::open_to_show(&self.path)?;
                 let explanation = provenance::explanation(run.manifest());
@@ -47,7 +62,7 @@ impl ReportCommand {
     }
 }
 
-async fn sweep_page(sweep: &Sweep) -> Result<String> {
+async fn sweep_page(sweep: &Sweep, known: Option<Known>) -> Result<String> {
     let requested = sweep.requested().await?;
     let (survey, trouble) = sweep.survey().await?;
     let mut pending = 0;
@@ -62,6 +77,10 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
         totals += &format!("; only the first {MAX_PENDING} that are pending are listed");
     }
     let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
+    let (known, runs) = (known.map(|known| known.applied_to(sweep)), || {
+        findings::with_pending(&survey, &requested)
+    });
+    let triage = triage(sweep, &|| Box::new(runs()), trouble.is_some(), known.as_ref(), true).await;
     let troubles = sweep.split().await?.into_iter().chain(trouble).map(|error| error.to_string());
     let notes = Vec::from_iter(troubles.chain(sweep.doubts().await?).chain(unmet.lines()));
     Ok(tidelock_report::sweep_report(
@@ -70,5 +89,6 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
         &seeds,
         &notes,
         &tested::count(survey.values()),
+        &triage,
     ))
 }

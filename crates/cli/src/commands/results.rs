@@ -1,12 +1,17 @@
+use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidelock_sweep::{Policy, State};
-
+use serde_json::json;
+use tidelock_hunt::Known;
+use tidelock_report::triage::Triage;
+use tidelock_sweep::{History, Policy, State};
 use tidelock_untrusted::Escaped;
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{note, print};
-use crate::sweeping::{Junit, StoreAddress, findings, log_warnings};
+use crate::sweeping::triage::triage;
+use crate::sweeping::{Junit, KnownFailures, Runs, StoreAddress, findings, log_warnings};
 
 /// Asks for no trace and no rerun.
 const ANY_RESULT: Policy = Policy {
@@ -24,9 +29,10 @@ const ANY_RESULT: Policy = Policy {
 #[command(after_help = "\
 In a folder or a bucket it reads the traces for rot, or a share of them if the store is large. Exits with 1
 if a seed is lost or gave two results, the store has gone back, or the sweep has two answers for one path.
-Otherwise it exits with 4 if a seed is unreachable.
+With --known it also exits with 1 if a failure is new. Otherwise it exits with 4 if a seed is unreachable.
 
-Example:
+Examples:
+  tidelock results night.store --failures --known known.yaml
   tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]
 pub struct Results {
     #[command(flatten)]
@@ -37,6 +43,11 @@ pub struct Results {
     /// Leave out no seed, not even those that are still to be run
     #[arg(long)]
     all: bool,
+    /// Print each failure once, with its text, its last lines and faults, and its smallest run
+    #[arg(long, conflicts_with = "all")]
+    failures: bool,
+    #[command(flatten)]
+    known: KnownFailures,
     #[command(flatten)]
     junit: Junit,
 }
@@ -45,45 +56,29 @@ impl Results {
     pub fn execute(self) -> Result<Exit> {
         self.junit.make_room()?;
         log_warnings();
-        let (requested, (survey, trouble), split, doubts) =
+        let known = self.known.read(&self.address)?;
+        let (requested, (survey, trouble), split, doubts, known, triage) =
             self.address.with_sweep(async |sweep| {
                 let (requested, survey) = (sweep.requested().await?, sweep.survey().await?);
-                let split = sweep.split().await?;
+                let (split, known) =
+                    (sweep.split().await?, known.map(|known| known.applied_to(&sweep)));
                 let problems =
                     Vec::from_iter(survey.1.iter().chain(&split).map(ToString::to_string));
-                self.junit.write(
-                    &sweep,
-                    &|| Box::new(findings::with_pending(&survey.0, &requested)),
-                    &ANY_RESULT,
-                    &problems,
-                )?;
-                Ok((requested, survey, split, sweep.doubts().await?))
+                let runs: Runs<'_> = &|| Box::new(findings::with_pending(&survey.0, &requested));
+                let has_examples = self.json || self.failures || self.junit.is_wanted();
+                let triage =
+                    triage(&sweep, runs, !problems.is_empty(), known.as_ref(), has_examples).await;
+                self.junit.write(&sweep, runs, &ANY_RESULT, &problems, &triage)?;
+                Ok((requested, survey, split, sweep.doubts().await?, known, triage))
             })?;
-        print(|out| {
-            for history in findings::with_pending(&survey, &requested) {
-                let (seed, history) = (&history.name, &*history);
-                match history.state() {
-                    State::Finished(_) if self.json => {
-                        writeln!(out, "{}", findings::to_json(history))?
-                    }
-                    _ if self.json && self.all => writeln!(out, "{}", findings::to_json(history))?,
-                    State::Pending if !self.all => {}
-                    _ if self.json => {}
-                    state => {
-                        let digests =
-                            findings::digests(&state).into_iter().map(|digest| digest.to_string());
-                        let rest: Vec<String> = digests.collect();
-                        let causes = findings::causes(&state).join("; ");
-                        writeln!(
-                            out,
-                            "{seed:<8} {:<9} {}",
-                            findings::status(&state),
-                            format!("{}  {causes}", rest.join("  ")).trim()
-                        )?;
-                    }
-                }
-            }
-            Ok(())
+        print(|out| match self.failures {
+            true => self.print_failures(&triage, out),
+            false => self.print_runs(
+                findings::with_pending(&survey, &requested),
+                &triage,
+                known.as_ref(),
+                out,
+            ),
         })?;
         let mut has_lost_runs = false;
         for history in survey.values() {
@@ -95,15 +90,20 @@ impl Results {
             has_lost_runs = true;
         }
         doubts.iter().for_each(|doubt| note(format_args!("warning: {}", Escaped::field(doubt))));
-        findings::Unmet::of(findings::with_pending(&survey, &requested), false)
-            .lines()
-            .for_each(note);
+        let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
+        unmet.lines().for_each(note);
+        if known.is_some() && !self.failures {
+            note(triage.comparison().trim_end());
+        }
         note(findings::totals(findings::with_pending(&survey, &requested)));
         let mut exit = Exit::Passed;
         for error in trouble.into_iter().chain(split) {
             exit = Error::from(error).report();
         }
-        if has_lost_runs {
+        let has_news = |known: Known| {
+            unmet.is_new_failure(&known) || survey.values().any(|run| known.is_exceeded_by(&run))
+        };
+        if has_lost_runs || known.is_some_and(has_news) {
             exit = Exit::Failed;
         }
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
@@ -114,5 +114,49 @@ impl Results {
             exit = Exit::Failed;
         }
         Ok(exit)
+    }
+
+    fn print_runs(
+        &self,
+        runs: impl Iterator<Item = Arc<History>>,
+        triage: &Triage,
+        known: Option<&Known>,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        let findings = triage.into();
+        for history in runs {
+            let (seed, state) = (&history.name, history.state());
+            if self.json {
+                if self.all || matches!(state, State::Finished(_)) {
+                    writeln!(out, "{}", findings::to_json(&history, &findings, known))?;
+                }
+            } else if self.all || !matches!(state, State::Pending) {
+                let digests =
+                    Vec::from_iter(findings::digests(&state).iter().map(ToString::to_string));
+                let rest =
+                    format!("{}  {}", digests.join("  "), findings::causes(&state).join("; "));
+                writeln!(out, "{seed:<8} {:<9} {}", findings::status(&state), rest.trim())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn print_failures(&self, triage: &Triage, out: &mut dyn Write) -> Result<()> {
+        if self.json {
+            let absent = triage.not_seen.iter().flatten().map(|absent| json!(absent));
+            for line in triage.findings.iter().map(|finding| json!(finding)).chain(absent) {
+                writeln!(out, "{line}")?;
+            }
+            return Ok(());
+        }
+        for finding in &triage.findings {
+            let command = finding
+                .smallest
+                .iter()
+                .map(|run| format!("  smallest run:\n    {}\n", run.command));
+            let (heading, command) = (finding.heading(triage.runs), command.collect::<String>());
+            writeln!(out, "{heading}{command}{}", finding.details())?;
+        }
+        Ok(write!(out, "{}", triage.absences())?)
     }
 }

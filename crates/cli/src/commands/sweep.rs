@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use tidelock_hunt::Known;
 use tidelock_scenario::{Course, Scenario};
 use tidelock_sweep::{
     Bottleneck, Choice, History, MAX_LEASE, Policy, Proposal, Seeds, Settled, State, Submitter,
@@ -13,9 +14,10 @@ use tokio::sync::watch;
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
+use crate::sweeping::triage::triage;
 use crate::sweeping::{
-    Junit, Session, SessionOptions, VARIABLES, findings, log_warnings, unless_refused,
-    until_interrupted,
+    Junit, KnownFailures, Runs, Session, SessionOptions, VARIABLES, findings, log_warnings,
+    unless_refused, until_interrupted,
 };
 
 /// Run a scenario with many seeds, store each run, and group the failures by cause
@@ -32,6 +34,8 @@ pub struct Sweep {
     session: SessionOptions,
     #[command(flatten)]
     junit: Junit,
+    #[command(flatten)]
+    known: KnownFailures,
     // Finds what calm seeds don't: three planted races in 13, 60 and 21 of 200 seeds, against none
     // in 1,500 calm runs, and an example's seed costs 1.02 to 1.16 times a calm one. Off because
     // its delays fail checks of timing or throughput. Turn it on to look for bugs. See
@@ -41,7 +45,7 @@ pub struct Sweep {
     chaos: bool,
     // Saves the seeds after a failure. Off because a sweep is to give every seed a result. Turn it
     // on if one failure is enough, as in CI. Gain not measured, and no journal entry is about it.
-    /// Stop as soon as a seed fails
+    /// Stop as soon as a seed fails, in a way that is not --known
     #[arg(long)]
     stop_at_first_failure: bool,
     // Saves room: a sweep of 6,000 full Driftnets kept 30 runs, when one took 405 MB. Off because a
@@ -73,10 +77,10 @@ pub struct Sweep {
     // the seeds. Turn it on for a long sweep that you will attach to later. Gain not measured. See
     // journal/jobs.md.
     /// Order the seeds from the fleet, and leave
-    #[arg(long, requires = "fleet", conflicts_with_all = ["stop_at_first_failure", "junit"])]
+    #[arg(long, requires = "fleet", conflicts_with_all = ["stop_at_first_failure", "junit", "known"])]
     detach: bool,
     /// Call off what detached sweeps have ordered for this store. Its results stay
-    #[arg(long, requires = "fleet", conflicts_with_all = ["scenario", "seeds", "detach", "retry", "verify", "junit"])]
+    #[arg(long, requires = "fleet", conflicts_with_all = ["scenario", "seeds", "detach", "retry", "verify", "junit", "known"])]
     cancel: bool,
 }
 
@@ -105,20 +109,21 @@ fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
 impl Sweep {
     pub fn execute(self) -> Result<Exit> {
         self.junit.make_room()?;
+        let known = self.known.read(&self.session.address())?;
         let proposal = self.scenario.as_deref().map(|path| self.propose(path)).transpose()?;
         log_warnings();
-        until_interrupted(self.sweep(proposal.as_ref()))
+        until_interrupted(self.sweep(proposal.as_ref(), known))
     }
 
     fn propose(&self, path: &Path) -> Result<Proposal> {
         let course = Course { chaos: self.chaos, ..Course::default() };
-        let scenario = Scenario::load(path)?.on_course(course)?;
+        let scenario = self.known.apply_to(Scenario::load(path)?)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         let seeds = self.seeds.as_ref().expect("a scenario requires them");
         self.session.propose(scenario, Choice::of_seeds(seeds))
     }
 
-    async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {
+    async fn sweep(&self, proposal: Option<&Proposal>, known: Option<Known>) -> Result<Exit> {
         let session = self.session.open(proposal, self.verify).await?;
         if self.cancel {
             let orders = session.sweep.withdraw(|_| true).await?;
@@ -128,9 +133,15 @@ impl Sweep {
             tidelock_sweep::repair(&session.sweep, session.setup()).await?;
         }
         let mut submitter = self.attach(&session).await?;
-        let mut progress = Progress::new(submitter.asked_runs(), self.stop_at_first_failure);
+        let known = known.map(|known| known.applied_to(&session.sweep));
+        let excused = known.clone().unwrap_or_default();
+        let mut progress = Progress::new(submitter.asked_runs());
         let reporting = report(progress.bar.clone(), submitter.bottleneck());
-        let watcher = &mut |history: &History| progress.show(history);
+        let watcher = &mut |history: &History| {
+            progress.show(history);
+            let stops = self.stop_at_first_failure && excused.is_news(history);
+            if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
         if self.detach {
             submitter.submit(watcher).await?;
             let totals = findings::totals(submitter.histories());
@@ -144,10 +155,21 @@ impl Sweep {
         let Settled { survey, policy, refusal } = submitter.settle().await?;
         let (survey, policy) = (&survey, &policy);
         let unmet = findings::Unmet::of(survey.values(), refusal.is_some());
-        let exit = findings::status_of_all(survey.values(), policy, unmet.is_failure()).into();
-        let summary = findings::summary(&session.sweep, survey, policy, &unmet);
+        let exit = findings::status_of_all(
+            survey.values(),
+            policy,
+            unmet.is_new_failure(&excused),
+            &excused,
+        )
+        .into();
+        let runs: Runs<'_> = &|| Box::new(survey.values());
+        let triage =
+            triage(&session.sweep, runs, refusal.is_some(), known.as_ref(), self.junit.is_wanted())
+                .await;
+        let summary =
+            findings::summary(&session.sweep, survey, policy, &unmet, &triage.comparison());
         let problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
-        self.junit.write(&session.sweep, &|| Box::new(survey.values()), policy, &problems)?;
+        self.junit.write(&session.sweep, runs, policy, &problems, &triage)?;
         conclude(unless_refused(exit, refusal), summary)
     }
 
@@ -213,23 +235,22 @@ async fn report(bar: ProgressBar, bottleneck: watch::Receiver<Option<Bottleneck>
 /// A bar on a terminal. Each new cause is told at once.
 struct Progress {
     bar: ProgressBar,
-    stops_at_failure: bool,
     failures: usize,
     causes: BTreeSet<String>,
 }
 
 impl Progress {
-    fn new(seeds: usize, stops_at_failure: bool) -> Self {
+    fn new(seeds: usize) -> Self {
         let style = ProgressStyle::with_template(
             "{wide_bar} {pos} of {len} seeds{msg}, {eta} left{prefix}",
         );
         let bar = ProgressBar::new(seeds as u64).with_style(style.expect("the template is valid"));
         bar.enable_steady_tick(Duration::from_millis(200));
         let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
-        Self { bar, stops_at_failure, failures: 0, causes: BTreeSet::new() }
+        Self { bar, failures: 0, causes: BTreeSet::new() }
     }
 
-    fn show(&mut self, history: &History) -> ControlFlow<()> {
+    fn show(&mut self, history: &History) {
         let (bar, state) = (&self.bar, history.state());
         bar.inc(1);
         for cause in
@@ -242,7 +263,5 @@ impl Progress {
             self.failures += 1;
             bar.set_message(format!(", {} failed", self.failures));
         }
-        let stops = self.stops_at_failure && history.has_failed();
-        if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }

@@ -1,7 +1,10 @@
 use std::io::Write;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
+use regex::bytes::Regex;
 use tidelock_consistency::{write_edn, write_json};
+use tidelock_hunt::Query;
 use tidelock_protocol::Instant;
 use tidelock_protocol::call::signature;
 use tidelock_runner::{MISSED_FAULT, Recipe, strikes_of};
@@ -13,6 +16,7 @@ use tidelock_untrusted::Escaping;
 use crate::attempt::RunOptions;
 use crate::error::{Error, Exit, Result};
 use crate::output::note;
+use crate::sweeping::{StoreAddress, log_warnings};
 use crate::{allocator, arguments, original, output};
 
 /// Read a run's calls, packets, output or faults
@@ -24,6 +28,7 @@ Examples:
   tidelock trace packets run41 --connection client3,relay7:9001 --json
   tidelock trace packets run41 --host relay7 --pcap relay7.pcap
   tidelock trace output run41 --host 'relay*' --host client3
+  tidelock trace output night.store --grep 'stepping down' --before-failure
   tidelock trace perfetto run41 --host relay7 --to 5s --out relay7.json")]
 pub struct Trace {
     #[command(subcommand)]
@@ -62,13 +67,13 @@ enum View {
         #[arg(long, value_name = "FILE")]
         pcap: Option<PathBuf>,
     },
-    /// Merge what programs printed, by virtual time
+    /// Merge what programs printed, by virtual time; or search all the runs of a store
+    #[command(mut_arg("run", |run| run.value_name("RUN|STORE").help("A run's folder, or a store")))]
     Output {
         #[command(flatten)]
         part: Part,
-        /// Only the scenario's process with this id
-        #[arg(long, value_name = "PID")]
-        process: Option<u32>,
+        #[command(flatten)]
+        lines: Lines,
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -137,6 +142,25 @@ struct Calls {
     fd: Option<i32>,
 }
 
+#[derive(clap::Args)]
+struct Lines {
+    /// Only the scenario's process with this id
+    #[arg(long, value_name = "PID")]
+    process: Option<u32>,
+    /// Only the lines that match
+    #[arg(long, value_name = "REGEX")]
+    grep: Option<Regex>,
+    /// Only runs that have a failure with this in its signature
+    #[arg(long, value_name = "TEXT")]
+    failure: Option<String>,
+    /// Only runs that failed, and only up to their first failure, or to that of --failure
+    #[arg(long)]
+    before_failure: bool,
+    /// The fleet that holds the sweep, whose name is then given in place of a store
+    #[arg(long, value_name = "FLEET.json")]
+    fleet: Option<PathBuf>,
+}
+
 impl Trace {
     pub fn execute(self) -> Result<Exit> {
         match self.view {
@@ -157,12 +181,7 @@ impl Trace {
                     None => show::packets(&run, &filter, style(json), out),
                 })
             }
-            View::Output { part, process, json } => {
-                let (run, filter) = part.open()?;
-                write_to(None, |out| {
-                    show::output(&run, &Filter { process, ..filter }, style(json), out)
-                })
-            }
+            View::Output { part, lines, json } => show_output(part, lines, style(json)),
             View::Faults { part, json } => {
                 let (run, filter) = part.open()?;
                 write_to(None, |out| show::faults(&run, &filter, style(json), out))
@@ -226,15 +245,63 @@ fn write_to(
     Ok(Exit::Passed)
 }
 
+fn show_output(part: Part, lines: Lines, style: Style) -> Result<Exit> {
+    let query = Query {
+        filter: Filter { process: lines.process, ..part.times()? },
+        hosts: part.hosts,
+        pattern: lines.grep,
+        failure: lines.failure,
+        is_before_failure: lines.before_failure,
+        style,
+    };
+    if let Some(address) = StoreAddress::unless_run(&part.run, lines.fleet) {
+        return search_store(&address, query);
+    }
+    let run = original::open_to_show(&part.run)?;
+    let Some(filter) = query.filter_for(&run)? else {
+        let problem = format_args!("{} has no such failure", part.run.display());
+        return Err(Error::new(Exit::BadInput, problem));
+    };
+    let is_wanted =
+        |text: &[u8]| query.pattern.as_ref().is_none_or(|pattern| pattern.is_match(text));
+    write_to(None, |out| show::matching_output(&run, &filter, &is_wanted, style, out))
+}
+
+fn search_store(address: &StoreAddress, query: Query) -> Result<Exit> {
+    log_warnings();
+    let mut matches = None;
+    output::print(|out| {
+        let mut written = Ok(());
+        let print = |lines: &[u8]| {
+            written = out.write_all(lines).and_then(|()| out.flush());
+            if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        let found = address.with_sweep(async |sweep| Ok(query.search(&sweep, print).await?))?;
+        written?;
+        matches = Some(found);
+        Ok(())
+    })?;
+    matches.iter().for_each(note);
+    Ok(if matches.is_some_and(|found| !found.unread.is_empty()) {
+        Exit::NoResult
+    } else {
+        Exit::Passed
+    })
+}
+
 impl Part {
     fn open(self) -> Result<(Run, Filter)> {
         let run = original::open_to_show(&self.run)?;
+        let filter = Filter { hosts: run.hosts_named(&self.hosts)?, ..self.times()? };
+        Ok((run, filter))
+    }
+
+    fn times(&self) -> Result<Filter> {
         let (from, to) = (self.from.unwrap_or(Instant::ZERO), self.to.unwrap_or(Instant::NEVER));
         if from > to {
             return Err(Error::new(Exit::BadInput, "--from is later than --to"));
         }
-        let filter = Filter { hosts: run.hosts_named(&self.hosts)?, from, to, ..Filter::default() };
-        Ok((run, filter))
+        Ok(Filter { from, to, ..Filter::default() })
     }
 }
 

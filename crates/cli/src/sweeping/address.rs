@@ -7,7 +7,7 @@ use tidelock_sweep::{Store, Sweep};
 use super::until_signal;
 use crate::error::{Error, Exit, Result};
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, PartialEq, clap::Args)]
 pub struct StoreAddress {
     /// A folder, s3://BUCKET/PREFIX, or with --fleet a sweep's name
     pub store: String,

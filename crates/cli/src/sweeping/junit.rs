@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tidelock_protocol::lower::exports::JUNIT;
 use tidelock_report::junit::{Case, Standing, Suite};
+use tidelock_report::triage::{NotSeen, Novelty, Triage};
 use tidelock_scenario::check_signatures;
 use tidelock_sweep::{History, Policy, Seeds, Sweep};
 use tidelock_trace::Outcome;
@@ -41,6 +42,10 @@ impl Junit {
         output::require_vacant(path)
     }
 
+    pub fn is_wanted(&self) -> bool {
+        self.junit.is_some()
+    }
+
     /// `problems` are those of the store as a whole.
     pub fn write(
         &self,
@@ -48,9 +53,10 @@ impl Junit {
         runs: Runs<'_>,
         policy: &Policy,
         problems: &[String],
+        triage: &Triage,
     ) -> Result<()> {
         let Some(path) = &self.junit else { return Ok(()) };
-        let (tested, mut cases) = (tested::count(runs()), failures(sweep, runs, policy));
+        let (tested, mut cases) = (tested::count(runs()), failures(sweep, runs, policy, triage));
         let has_failure = cases.values().any(|case| case.standing == Standing::Failed);
         let unmet = Unmet::of(runs(), !problems.is_empty());
         // A failure may have kept the runs from getting as far.
@@ -60,7 +66,14 @@ impl Junit {
         for name in &unmet.names {
             let title =
                 if tested.assertions.contains_key(name) { assertion(name) } else { name.clone() };
-            cases.entry(title).or_insert(Case::new(of_unmet, unmet.line("run", name)));
+            let mut findings = triage.findings.iter().filter(|finding| finding.known.is_some());
+            let is_known = findings.any(|finding| finding.signature == Unmet::signature(name));
+            let standing = if is_known { Standing::Skipped } else { of_unmet };
+            cases.entry(title).or_insert(Case::new(standing, unmet.line("run", name)));
+        }
+        for NotSeen { signature, known, odds, .. } in triage.not_seen.iter().flatten() {
+            let case = Case::new(Standing::Passed, format!("not seen: {odds}{known}"));
+            cases.entry(Escaped::field(signature).to_string()).or_insert(case);
         }
         for (name, &count) in &tested.assertions {
             let standing = if count > 0 { Standing::Passed } else { Standing::Skipped };
@@ -100,7 +113,7 @@ impl Junit {
         let suite = Suite {
             name: &sweep.definition.file_name(),
             cpu: runs().fold(Default::default(), |sum, run| run.cost().saturating_add(sum)),
-            output: &(tested::summary(&tested) + &totals),
+            output: &(tested::summary(&tested) + &triage.comparison() + &totals),
             tested: &tested,
             cases: &cases,
         };
@@ -115,8 +128,13 @@ fn is_ours(path: &Path) -> bool {
         && start == JUNIT.as_bytes()
 }
 
-/// Returns a case for each signature, and for each reason why a run has no result.
-fn failures(sweep: &Sweep, runs: Runs<'_>, policy: &Policy) -> BTreeMap<String, Case> {
+/// Returns a case for each signature, and for each reason why a run has no result. A known failure is skipped.
+fn failures(
+    sweep: &Sweep,
+    runs: Runs<'_>,
+    policy: &Policy,
+    triage: &Triage,
+) -> BTreeMap<String, Case> {
     let mut groups = BTreeMap::<String, (&str, Vec<u64>, Vec<String>)>::new();
     for run in runs() {
         for (status, cause) in findings::troubles(&run, policy) {
@@ -128,13 +146,33 @@ fn failures(sweep: &Sweep, runs: Runs<'_>, policy: &Policy) -> BTreeMap<String, 
             }
         }
     }
-    let case = |(cause, (status, seeds, commands)): (String, (&str, Vec<u64>, Vec<String>))| {
-        let message = format!(
+    let findings =
+        triage.findings.iter().map(|one| (Escaped::field(&one.signature).to_string(), one));
+    let findings = BTreeMap::from_iter(findings);
+    let case = |(cause, (status, seeds, mut commands)): (String, (&str, Vec<u64>, Vec<String>))| {
+        let mut message = format!(
             "{status} in {} runs, of the seeds {:.20}",
             seeds.len(),
             Seeds::from_iter(seeds)
         );
-        let standing = if status == "failed" { Standing::Failed } else { Standing::Error };
+        let mut standing = if status == "failed" { Standing::Failed } else { Standing::Error };
+        if let Some(finding) = findings.get(&cause) {
+            match (finding.standing, &finding.known) {
+                (_, Some(record)) => message = format!("ongoing: {message}{record}"),
+                (Some(Novelty::New), _) => message = format!("new: {message}"),
+                _ => {}
+            }
+            if standing == Standing::Failed && finding.known.is_some() && !triage.are_runs_cut_short
+            {
+                standing = Standing::Skipped;
+            }
+            if let Some(smallest) = &finding.smallest {
+                commands.retain(|command| *command != smallest.command);
+                commands.insert(0, smallest.command.clone());
+                commands.truncate(COMMANDS);
+            }
+            commands.push(finding.details());
+        }
         (cause, Case { standing, message, details: commands.join("\n") })
     };
     groups.into_iter().map(case).collect()

@@ -2,10 +2,12 @@
 
 mod address;
 mod junit;
+pub mod known;
 #[cfg(feature = "fleet")]
 pub mod metrics;
 mod other_build;
 mod session;
+pub mod triage;
 
 use std::future::Future;
 use std::num::NonZeroUsize;
@@ -19,7 +21,8 @@ use tracing_subscriber::prelude::*;
 pub use tidelock_hunt::{findings, tested};
 
 pub use self::address::StoreAddress;
-pub use self::junit::Junit;
+pub use self::junit::{Junit, Runs};
+pub use self::known::KnownFailures;
 pub use self::other_build::OtherBuild;
 pub use self::session::{Session, SessionOptions};
 use crate::attempt::PackOptions;

@@ -65,6 +65,10 @@ struct Remote {
 }
 
 impl SessionOptions {
+    pub fn address(&self) -> StoreAddress {
+        StoreAddress { store: self.store.clone(), fleet: self.fleet.clone() }
+    }
+
     pub fn propose(&self, scenario: Scenario, choice: Choice) -> Result<Proposal> {
         if self.fleet.is_none() {
             Sweep::make_way_for_store(&self.store)?;
@@ -82,7 +86,7 @@ impl SessionOptions {
         proposal: Option<&'a Proposal>,
         repairs: bool,
     ) -> Result<Session<'a>> {
-        let address = StoreAddress { store: self.store.clone(), fleet: self.fleet.clone() };
+        let address = self.address();
         let fleet = self.fleet.as_deref().map(|plan| self.remote(plan)).transpose()?;
         let store =
             if proposal.is_some() { address.create().await? } else { address.open().await? };

@@ -237,7 +237,7 @@ pub struct General {
     // because later failures go unseen, and checkers are skipped. Turn it on for a hunt. See
     // journal/chaos.md.
     /// The run ends as soon as a host meets a failure.
-    pub stop_at_first_failure: Option<bool>,
+    pub stop_at_first_failure: Option<Located<bool>>,
     // Lets a network start without loss. Off, as in Shadow. Set it if loss at the start is not what
     // you test. Gain not measured; no journal entry.
     /// No packet is lost by chance before this time.

@@ -146,7 +146,7 @@ impl Barriers {
         if let Some(time) = document.general.startup_time {
             barriers.read_startup(&names, time.span());
         }
-        if document.general.stop_at_first_failure == Some(true) {
+        if document.general.stops_at_first_failure() {
             let effect = Effect::EndRun(EndReason::Failure);
             barriers.when_failed = Some(barriers.add_barrier(BTreeSet::new(), effect));
         }

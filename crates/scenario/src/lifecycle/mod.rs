@@ -70,7 +70,7 @@ impl Lifecycles {
         for text in processes.filter_map(|process| process.ready.as_ref()?.prints.as_ref()) {
             signs.insert(text.value.clone(), pattern::for_hosts(text)?);
         }
-        if document.general.stop_at_first_failure == Some(true) {
+        if document.general.stops_at_first_failure() {
             for text in document.checks.iter().filter_map(|check| check.must_not_print.as_ref()) {
                 offences.insert(text.value.clone(), pattern::for_check(text)?);
             }

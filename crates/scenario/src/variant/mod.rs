@@ -106,7 +106,7 @@ impl<'a> Variant<'a> {
             chaos: document.chaos.clone().map(|chaos| chaos::with_fixed_window(document, chaos)),
             reseeds: document.general.reseeds.clone().unwrap_or_default(),
             calm_from: document.general.calm_from.map(Time::instant),
-            stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
+            stops_at_first_failure: document.general.stops_at_first_failure(),
             follows_counts: false,
             refers_to_others: spell::refers_to_others(scenario),
             part_reaches: None,

@@ -22,7 +22,7 @@ pub use self::call::{Invocation, Signatures, call_name, call_number};
 pub use self::faults::{faults, link_changes};
 pub use self::line::Line;
 pub(crate) use self::line::ProcessAndThread;
-pub use self::output::output;
+pub use self::output::{Label, OutputLine, matching_output, output, output_lines};
 pub use self::packets::packets;
 pub use self::pcap::pcap;
 pub use self::perfetto::perfetto;

@@ -2,7 +2,7 @@
 //! that were written in pieces stay whole.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{self, Write};
 
 use serde::Serialize;
 use tidelock_protocol::record::{Event, Record, Stream};
@@ -10,10 +10,13 @@ use tidelock_protocol::{HostId, Instant};
 
 use super::printer::print;
 use super::{Style, write_json_line};
-use crate::{Entry, Filter, Lines, Result, Run};
+use crate::read::Item;
+use crate::{Digest, Entry, Filter, Lines, Result, Run};
 
 #[derive(Serialize)]
 struct Row<'a> {
+    #[serde(flatten)]
+    label: Option<&'a Label>,
     time_ns: Instant,
     host: &'a str,
     pid: u32,
@@ -21,26 +24,78 @@ struct Row<'a> {
     text: &'a str,
 }
 
-/// A process's stream.
-type Writer = (HostId, u32, Stream);
-/// A line, or a piece of output.
-type Text = (Writer, Instant, Vec<u8>);
+/// Says which of a store's runs a line is from.
+#[derive(Serialize)]
+pub struct Label {
+    #[serde(rename = "run")]
+    pub name: String,
+    pub seed: u64,
+    pub digest: Digest,
+}
+
+pub struct OutputLine {
+    pub at: Instant,
+    pub host: HostId,
+    pub pid: u32,
+    pub stream: Stream,
+    pub text: Vec<u8>,
+}
+
+impl Item for OutputLine {
+    fn heap_bytes(&self) -> usize {
+        self.text.len()
+    }
+}
+
+impl OutputLine {
+    pub fn write(
+        &self,
+        run: &Run,
+        label: Option<&Label>,
+        style: Style,
+        out: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let &Self { at, host, pid, stream, .. } = self;
+        let (host, text) = (run.name(host), &String::from_utf8_lossy(&self.text));
+        match style {
+            Style::Text => {
+                label.iter().try_for_each(|label| write!(out, "{} ", label.name))?;
+                writeln!(out, "{at} {host} [{pid}] {}: {text}", stream.name())
+            }
+            Style::Json => {
+                write_json_line(out, &Row { label, time_ns: at, host, pid, stream, text })
+            }
+        }
+    }
+}
 
 pub fn output(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
-    let format = |((host, pid, stream), at, line): Text, out: &mut Vec<u8>| {
-        let (host, text) = (run.name(host), &String::from_utf8_lossy(&line));
-        match style {
-            Style::Text => writeln!(out, "{at} {host} [{pid}] {}: {text}", stream.name()),
-            Style::Json => write_json_line(out, &Row { time_ns: at, host, pid, stream, text }),
-        }
-    };
+    matching_output(run, filter, &|_| true, style, out)
+}
+
+/// The same, with only the lines whose text `is_wanted`.
+pub fn matching_output(
+    run: &Run,
+    filter: &Filter,
+    is_wanted: &(dyn Fn(&[u8]) -> bool + Sync),
+    style: Style,
+    out: &mut dyn Write,
+) -> Result<()> {
+    let format = |line: OutputLine, out: &mut Vec<u8>| line.write(run, None, style, out);
     print(out, format, |emit| {
-        lines(run, filter, |line| if filter.covers(line.1) { emit(line) } else { Ok(()) })
+        output_lines(run, filter, |line| if is_wanted(&line.text) { emit(line) } else { Ok(()) })
     })
 }
 
-/// Gives `take` the lines that end by the filter's last time. One may have begun at any time before.
-fn lines(run: &Run, filter: &Filter, mut take: impl FnMut(Text) -> Result<()>) -> Result<()> {
+/// Gives `take` the lines that end within the filter's times. One may have begun at any time before.
+pub fn output_lines(
+    run: &Run,
+    filter: &Filter,
+    mut take: impl FnMut(OutputLine) -> Result<()>,
+) -> Result<()> {
+    let mut take = |((host, pid, stream), at, text)| {
+        if filter.covers(at) { take(OutputLine { at, host, pid, stream, text }) } else { Ok(()) }
+    };
     let pick = |host, entry: &Entry<'_>| match entry.record {
         Record::Event(Event::Output { process, stream, bytes, .. })
             if filter.has_process(process) =>

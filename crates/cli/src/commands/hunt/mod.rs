@@ -7,15 +7,18 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{FreshSeeds, Goal, Like, Search, Strategy, Tally, budget};
-use tidelock_scenario::{Course, Scenario};
+use tidelock_hunt::{FreshSeeds, Goal, Known, Like, Search, Strategy, Tally, budget};
+use tidelock_report::triage::Triage;
+use tidelock_scenario::{Course, Scenario, stops_at_first_failure};
 use tidelock_sweep::{Policy, Proposal, Settled, Submitter};
 
 use self::before::Trials;
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
+use crate::sweeping::triage::triage;
 use crate::sweeping::{
-    Junit, SessionOptions, VARIABLES, log_warnings, unless_refused, until_interrupted,
+    Junit, KnownFailures, Runs, SessionOptions, VARIABLES, log_warnings, unless_refused,
+    until_interrupted,
 };
 
 const USED_UP: &str = "note: the core time is used up, so the runs that were under way are dropped";
@@ -35,6 +38,8 @@ pub struct Hunt {
     session: SessionOptions,
     #[command(flatten)]
     junit: Junit,
+    #[command(flatten)]
+    known: KnownFailures,
     /// The processor time that all runs may take together, those in the store included
     #[arg(long, value_name = "TIME", default_value = "10min", value_parser = humantime::parse_duration)]
     core_time: Duration,
@@ -76,35 +81,46 @@ where it was.
 
 Examples:
   tidelock hunt db.yaml --store db.store --core-time 1h
+  tidelock hunt db.yaml --store night.store --core-time 8h --keep-going --known known.yaml
   tidelock hunt db.yaml --like db-41.run --store fixed.store";
 
 impl Hunt {
     pub fn execute(self) -> Result<Exit> {
         self.junit.make_room()?;
-        let scenario = Scenario::load(&self.scenario)?;
+        let known = self.known.read(&self.session.address())?.unwrap_or_default();
+        let scenario = self.known.apply_to(Scenario::load(&self.scenario)?)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         log_warnings();
         match &self.like {
-            Some(run) => self.check_fix(scenario, run),
-            None => self.search(scenario),
+            Some(run) => self.check_fix(scenario, run, known),
+            None => self.search(scenario, known),
         }
     }
 
-    fn search(&self, scenario: Scenario) -> Result<Exit> {
+    fn search(&self, scenario: Scenario, known: Known) -> Result<Exit> {
         let scenario = scenario.on_course(Course { chaos: true, ..Course::default() })?;
-        let goal = self.goal(self.until.clone(), 1);
+        let goal = self.goal(self.until.clone(), 1, known);
         let search = Search::new(self.seed, goal.runs, scenario.end_of_branching(), self.branches);
         if self.branches {
             note(KEEPS_GENERATORS);
         }
         let proposal = self.session.propose(scenario, search.choice())?;
-        let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
+        let (exit, tally, triage) =
+            until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
         let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");
-        conclude(exit, tally.summary() + others.unwrap_or_default())
+        conclude(exit, tally.summary(&triage.comparison()) + others.unwrap_or_default())
     }
 
-    fn check_fix(&self, scenario: Scenario, run: &Path) -> Result<Exit> {
+    fn check_fix(&self, mut scenario: Scenario, run: &Path, mut known: Known) -> Result<Exit> {
         let (recipe, signatures) = before::read(run)?;
+        known.forget(&signatures);
+        // The run may be from a hunt with `--known`.
+        if !stops_at_first_failure(recipe.scenario.text()) {
+            let outlasting = Scenario::load(&self.scenario)?.outlasting_failures()?;
+            if recipe.scenario.is_same_test_as(&outlasting) {
+                scenario = outlasting;
+            }
+        }
         // A shrunk run has its strikes as faults, so how often it fails says nothing of this scenario.
         let is_same_test = recipe.scenario.is_same_test_as(&scenario);
         if !is_same_test {
@@ -119,7 +135,7 @@ impl Hunt {
         }
         let chaos = !is_same_test || recipe.scenario.begins_with_chaos();
         let scenario = scenario.on_course(Course { chaos, ..Course::default() })?;
-        let goal = self.goal(self.until.clone().or(Some(signatures)), FAILURES_FOR_A_RATE);
+        let goal = self.goal(self.until.clone().or(Some(signatures)), FAILURES_FOR_A_RATE, known);
         let like = Box::new(Like::new(FreshSeeds::new(self.seed, goal.runs), &recipe, chaos));
         let proposal = self.session.propose(scenario, like.choice())?;
         let (seed, jobs, checkers) =
@@ -128,15 +144,15 @@ impl Hunt {
         let shares_start = proposal.fork().is_some();
         let before = if is_same_test && !shares_start { old_programs.measure()? } else { None };
 
-        let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, like))?;
+        let (exit, tally, triage) = until_interrupted(self.hunt(&proposal, goal, like))?;
         let mut text = match tally.is_partial {
             true => format!(
                 "{}\nnot shown: the runs that are left out may be failures",
-                tally.summary()
+                tally.summary(&triage.comparison())
             ),
             false => format!(
                 "{}\n{}",
-                tally.summary(),
+                tally.summary(&triage.comparison()),
                 tally.compared_with(before.as_ref(), exit == Exit::Passed)
             ),
         };
@@ -159,11 +175,12 @@ impl Hunt {
         }
     }
 
-    fn goal(&self, signatures: Option<Regex>, failures: u64) -> Goal {
+    fn goal(&self, signatures: Option<Regex>, failures: u64, known: Known) -> Goal {
         Goal {
             core_time: self.core_time,
             runs: self.runs.map_or(u64::MAX, u64::from),
             signatures,
+            known,
             failures: if self.keep_going { u64::MAX } else { failures },
         }
     }
@@ -173,7 +190,7 @@ impl Hunt {
         proposal: &Proposal,
         goal: Goal,
         how: Box<dyn Strategy>,
-    ) -> Result<(Exit, Tally)> {
+    ) -> Result<(Exit, Tally, Triage)> {
         let session = self.session.open(Some(proposal), false).await?;
         let (sweep, workers) = (&session.sweep, session.workers().await?);
         let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone(), note));
@@ -201,8 +218,13 @@ impl Hunt {
         tally.is_partial = refusal.is_some();
         let (runs, problems) =
             (tally.runs_in(&survey), Vec::from_iter(refusal.iter().map(ToString::to_string)));
-        self.junit.write(sweep, &|| Box::new(runs.iter().cloned()), &self.policy(), &problems)?;
-        Ok((unless_refused(tally.conclude(&runs).into(), refusal), tally))
+        let (all, known): (Runs<'_>, _) = (
+            &|| Box::new(runs.iter().cloned()),
+            self.known.is_given().then_some(&tally.goal.known),
+        );
+        let triage = triage(sweep, all, tally.is_partial, known, self.junit.is_wanted()).await;
+        self.junit.write(sweep, all, &self.policy(), &problems, &triage)?;
+        Ok((unless_refused(tally.conclude(&runs).into(), refusal), tally, triage))
     }
 }
 

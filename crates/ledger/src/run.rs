@@ -64,7 +64,7 @@ pub enum Event {
     Postponed(String),
     /// Those attempts at the run, which gave no result, no longer count.
     Forgiven(Vec<AttemptId>),
-    /// The run passed in packs that nothing has confirmed, and its digest is all zeros. It is no [`Event::Ran`],
+    /// The run passed in a screen that nothing has confirmed, and its digest is all zeros. It is no [`Event::Ran`],
     /// so that a build which would compare that digest refuses the fact.
     Screened(Ran),
     /// This worker has begun a control run. Unless it then [takes over](Event::TookOver), it has died of something else.
@@ -74,6 +74,8 @@ pub enum Event {
     /// The run is to be made again. If it then passes with the same digest, the results of those attempts no longer
     /// count, nor do its traces in those blobs, whose hashes these are.
     Doubted { attempts: Vec<AttemptId>, blobs: Vec<[u8; 32]> },
+    /// A screen has differed from the exact run. It alone had the `failures` with these signatures.
+    Disagreed { has_other_digest: bool, failures: Vec<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

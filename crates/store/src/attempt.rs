@@ -59,6 +59,23 @@ pub enum Event {
     /// The result of this same attempt has only checkers' failures, and its worker knew of no pass by which to try them.
     Unvouched,
     Doubted(Doubt),
+    Disagreed(Disagreement),
+}
+
+/// How a screen has differed from the exact run of its seed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Disagreement {
+    /// If not, they have differed only in their verdicts, or the screen had no digest.
+    pub has_other_digest: bool,
+    /// The signatures that only the screen had.
+    pub failures: Vec<String>,
+}
+
+impl Disagreement {
+    pub fn describe(&self, run: &RunName) -> String {
+        let what = if self.has_other_digest { "digest" } else { "verdict" };
+        format!("the screen of seed {run} had another {what} than its exact run")
+    }
 }
 
 /// Results for which no pass has vouched, and the blobs with their traces. The run is to be made again, and a pass
@@ -138,7 +155,7 @@ pub fn digest_of(hash: Hash) -> Digest {
 }
 
 impl RunResult {
-    /// A pass of `--screen` is not: its hosts were packed with no second run, and it has no digest.
+    /// A pass of `--screen` is not, unless an exact run has checked it. It has no digest.
     pub fn is_exact(&self) -> bool {
         self.digest != NO_DIGEST
     }
@@ -251,6 +268,9 @@ impl Entry {
             Event::Forgiven(attempts) => ledger::Event::Forgiven(attempts),
             Event::BeganControl { worker } => ledger::Event::BeganControl { worker },
             Event::Unvouched => ledger::Event::Unvouched,
+            Event::Disagreed(Disagreement { has_other_digest, failures }) => {
+                ledger::Event::Disagreed { has_other_digest, failures }
+            }
             Event::Doubted(Doubt { attempts, blobs }) => {
                 let blobs = blobs.into_iter().map(|blob| digest_of(blob).0).collect();
                 ledger::Event::Doubted { attempts, blobs }
@@ -294,6 +314,9 @@ impl Entry {
             ledger::Event::Forgiven(attempts) => Event::Forgiven(attempts),
             ledger::Event::BeganControl { worker } => Event::BeganControl { worker },
             ledger::Event::Unvouched => Event::Unvouched,
+            ledger::Event::Disagreed { has_other_digest, failures } => {
+                Event::Disagreed(Disagreement { has_other_digest, failures })
+            }
             ledger::Event::Doubted { attempts, blobs } => {
                 let blobs = blobs.into_iter().map(|blob| hash_of(Digest(blob))).collect();
                 Event::Doubted(Doubt { attempts, blobs })
@@ -332,6 +355,7 @@ impl Entry {
                 "failed"
             }
             Event::Inherited | Event::TookOver { .. } => "took_over",
+            Event::Disagreed(_) => "disagreed",
             Event::Survived { .. }
             | Event::Forgiven(_)
             | Event::BeganControl { .. }

@@ -4,13 +4,13 @@
 //! A seed may be run any number of times. Results with equal digests count as one, and
 //! unequal digests mean that the run has diverged and has no result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelock_inputs::Hash;
 use tidelock_trace::Digest;
 
-use crate::attempt::{AttemptId, Doubt, Entry, Event, FailedAttempt};
+use crate::attempt::{AttemptId, Disagreement, Doubt, Entry, Event, FailedAttempt};
 use crate::job::{Policy, Task};
 use crate::{InputRequest, RunName, RunResult};
 
@@ -225,6 +225,23 @@ impl History {
         self.results().filter(|result| *self.keeping(result) == Keeping::Expired)
     }
 
+    fn disagreements(&self) -> impl Iterator<Item = &Disagreement> {
+        self.events().filter_map(|event| match event {
+            Event::Disagreed(disagreement) => Some(disagreement),
+            _ => None,
+        })
+    }
+
+    /// How a screen has differed from its exact run, if one has.
+    pub fn disagreement(&self) -> Option<&Disagreement> {
+        self.disagreements().next()
+    }
+
+    /// The signatures that a screen has had, and its exact run has not.
+    pub fn unconfirmed_failures(&self) -> BTreeSet<&String> {
+        self.disagreements().flat_map(|disagreement| &disagreement.failures).collect()
+    }
+
     pub fn was_rerun(&self) -> bool {
         self.results().any(|result| result.is_rerun)
     }
@@ -283,7 +300,8 @@ impl History {
     }
 
     pub fn has_failed_attempts(&self) -> bool {
-        self.entries.iter().any(|entry| !matches!(entry.event, Event::Ran(_) | Event::Unvouched))
+        self.events()
+            .any(|event| !matches!(event, Event::Ran(_) | Event::Unvouched | Event::Disagreed(_)))
     }
 
     pub fn failed_attempts(&self) -> impl Iterator<Item = &FailedAttempt> {
@@ -316,6 +334,7 @@ impl History {
             | Event::Strayed(_)
             | Event::Forgiven(_)
             | Event::Unvouched
+            | Event::Disagreed(_)
             | Event::Doubted(_) => false,
         };
         Vec::from_iter(self.entries.iter().filter(is_void).map(|entry| entry.attempt))

@@ -29,6 +29,7 @@ mod remake;
 mod repair;
 mod runner;
 mod scratch;
+mod screen;
 mod simulator;
 mod submitter;
 #[cfg(test)]

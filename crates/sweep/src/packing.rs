@@ -39,12 +39,16 @@ impl Packing {
         }
     }
 
+    /// Returns how to make a run of `job` that is no screen.
     pub fn mode_for(&self, job: &Job, admission: &Admission) -> PackMode {
-        match self.asked {
-            _ if job.purpose == Purpose::Rerun => self.reference_mode(admission),
-            PackMode::Auto | PackMode::Confirmed if job.screens() => PackMode::Unconfirmed,
+        match job.purpose {
+            Purpose::Rerun => self.reference_mode(admission),
             _ => self.exact_mode(admission),
         }
+    }
+
+    pub fn mode_of_screen(&self) -> PackMode {
+        if self.asked == PackMode::Never { PackMode::Never } else { PackMode::Unconfirmed }
     }
 
     pub fn fits_unpacked(&self, admission: &Admission) -> bool {

@@ -4,7 +4,7 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use metrics::histogram;
 use tempfile::TempDir;
 use tidelock_inputs::Listing;
 use tidelock_runner::PackMode;
-use tidelock_trace::{Manifest, Outcome};
+use tidelock_trace::Manifest;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use tracing::info;
@@ -31,7 +31,7 @@ use crate::job::{Job, Passes, Purpose, Task, WorkerId};
 use crate::origin::Origin;
 use crate::packing::Packing;
 use crate::scratch::Scratch;
-use crate::simulator::{Ending, Keep, Lack, Manner, RunSpec, Simulator, Width};
+use crate::simulator::{Ending, Lack, Manner, RunSpec, Simulator, Width};
 use crate::workplace::Workplace;
 use crate::{Error, Proposal, Result, RunName, Sweep, blocking, choice, traces};
 
@@ -62,6 +62,8 @@ pub struct Runner {
     pub(crate) has_peers: bool,
     pub(crate) packing: Packing,
     pub(crate) beginning: OwnBeginning,
+    /// Whether a screen of this worker's has disagreed with its exact run.
+    pub(crate) distrusts_screens: AtomicBool,
     failures_in_a_row: AtomicU32,
 }
 
@@ -112,6 +114,7 @@ impl Runner {
             has_peers: setup.has_peers,
             packing: Packing::new(setup.pack_mode, &sweep.definition),
             beginning: OwnBeginning::default(),
+            distrusts_screens: AtomicBool::new(false),
             failures_in_a_row: AtomicU32::new(0),
             sweep,
         })
@@ -233,40 +236,6 @@ impl Runner {
             }
         }
         Ok(())
-    }
-
-    /// Returns the manifest of the run that it leaves at `out`, or else why there is none. A screened run
-    /// that doesn't pass is made again in real processes, and only that second run counts.
-    pub(crate) async fn make_run(&self, making: Making<'_>, is_cold: bool) -> Result<Made> {
-        let Making { job, run, out, slot } = making;
-        let keep = match job.policy.notes_moments {
-            _ if !job.screens() => Keep::Trace,
-            true => Keep::VerdictAndMoments,
-            false => Keep::Verdict,
-        };
-        let mut manner = Manner {
-            is_cold,
-            pack_mode: self.packing.mode_for(job, &self.admission),
-            keep,
-            gives_advice: job.policy.notes_moments,
-        };
-        loop {
-            match self.simulate(run, manner, out, slot).await? {
-                Ending::Ran => {}
-                ending => return Ok(Err(ending)),
-            }
-            let folder = out.to_owned();
-            let manifest = blocking(move || Manifest::read_even_if_digest_only(&folder)).await?;
-            if manner.keep == Keep::Trace || manifest.verdict.outcome == Outcome::Passed {
-                return Ok(Ok(manifest));
-            }
-            let folder = out.to_owned();
-            blocking(move || std::fs::remove_dir_all(folder))
-                .await
-                .map_err(cannot("delete", out))?;
-            let pack_mode = self.packing.reference_mode(&self.admission);
-            manner = Manner { is_cold, pack_mode, ..Manner::default() };
-        }
     }
 
     async fn record_failed_attempt(

@@ -7,7 +7,7 @@ pub(crate) use tidelock_dispatch::blame::{MAX_TRIES, give_up};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
-pub(crate) use self::second_try::{Made, Making};
+pub(crate) use self::second_try::{Made, Making, discard, move_run};
 use crate::admission::JobSlot;
 use crate::attempt::Event;
 use crate::job::Job;

@@ -116,6 +116,12 @@ impl Runner {
         if failures.is_empty() {
             return Ok(None);
         }
+        let signatures = self.checker_signatures().await?;
+        let failure = failures.iter().find(|failure| signatures.contains(&failure.signature));
+        Ok(failure.map(|failure| failure.text.clone()))
+    }
+
+    pub(crate) async fn checker_signatures(&self) -> Result<&Vec<String>> {
         let (definition, files) = (self.sweep.definition.clone(), self.bundle.cache.clone());
         let read_signatures = move || -> Result<Vec<String>> {
             let scenario =
@@ -125,10 +131,7 @@ impl Runner {
                 checks.filter(|check| matches!(check.requirement, Requirement::Checker(_)));
             Ok(checkers.map(|check| check.signature()).collect())
         };
-        let signatures =
-            self.checker_signatures.get_or_try_init(|| blocking(read_signatures)).await?;
-        let failure = failures.iter().find(|failure| signatures.contains(&failure.signature));
-        Ok(failure.map(|failure| failure.text.clone()))
+        self.checker_signatures.get_or_try_init(|| blocking(read_signatures)).await
     }
 
     /// For a run that [`make_fairly`](Self::make_fairly) has made.
@@ -201,12 +204,12 @@ impl Runner {
 }
 
 /// Moves the run at `from`, if there is one.
-fn move_run(from: &Path, to: &Path) -> Result<()> {
+pub(crate) fn move_run(from: &Path, to: &Path) -> Result<()> {
     if from.exists() { std::fs::rename(from, to).map_err(cannot("move", from)) } else { Ok(()) }
 }
 
 /// Deletes the run at `out`, if there is one.
-async fn discard(out: &Path) -> Result<()> {
+pub(crate) async fn discard(out: &Path) -> Result<()> {
     let folder = out.to_owned();
     let delete = move || if folder.exists() { std::fs::remove_dir_all(folder) } else { Ok(()) };
     blocking(delete).await.map_err(cannot("delete", out))

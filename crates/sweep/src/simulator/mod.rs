@@ -61,17 +61,20 @@ pub struct Manner {
     pub is_cold: bool,
     pub pack_mode: PackMode,
     pub keep: Keep,
-    /// Whether the user is told if a fork would pay.
+    /// Whether a screen is a hunt's, and so lists its moments, and may skip the disk's controls.
+    pub is_hunted: bool,
+    /// Whether the user is told if a fork or `--screen` would pay.
     pub gives_advice: bool,
 }
 
-/// What a run leaves in its folder.
+/// What a run leaves in its folder. One that leaves no trace is a screen.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Keep {
     #[default]
     Trace,
+    /// With the verdict, and the hosts' files.
+    Digest,
     Verdict,
-    VerdictAndMoments,
 }
 
 impl Width {

@@ -65,7 +65,6 @@ struct Setting {
     places: (ContentFolder, Option<PathBuf>),
     branches: Vec<Branch>,
     skips_checkers: bool,
-    has_checkers: bool,
     contents: ContentFolder,
     scenario: Scenario,
     /// This machine's files. For a container image, making it means unpacking that.
@@ -106,7 +105,7 @@ impl Server {
         let origin = setting.origin.iter().filter(|_| spec.sees_origin).cloned();
         let source = origin.fold(self.source.get_or_insert_with(recorded).clone(), Source::or);
         let attempt = Attempt::new(&setting.scenario, spec.run.seed, source).map_err(of_run)?;
-        let Manner { pack_mode, keep, is_cold, gives_advice } = spec.manner;
+        let Manner { pack_mode, keep, is_cold, is_hunted, gives_advice } = spec.manner;
         let options = Options {
             workers: Some(workers_for(spec.width, attempt.resolved().world().host_count())),
             keeps_payloads: spec.definition.keeps_payloads,
@@ -114,12 +113,10 @@ impl Server {
             max_unpacked_hosts: pack_mode.is_packed().then_some(spec.max_unpacked_hosts),
             detail: match keep {
                 Keep::Trace => Detail::Full,
-                // A checker reads the hosts' files.
-                _ if setting.has_checkers => Detail::DigestOnly,
-                _ => Detail::VerdictOnly,
+                Keep::Digest => Detail::DigestOnly,
+                Keep::Verdict => Detail::VerdictOnly,
             },
-            moments_since: (keep == Keep::VerdictAndMoments)
-                .then(|| spec.run.own_since(&spec.definition)),
+            moments_since: is_hunted.then(|| spec.run.own_since(&spec.definition)),
             lists_checkers_inputs: self.allows_checkers && spec.skips_checkers,
             durability: Durability::Scratch,
             ..Options::default()
@@ -158,8 +155,7 @@ impl Setting {
         }
         let places = (spec.contents.clone(), spec.origin.clone());
         let (branches, skips_checkers) = (spec.run.branches.clone(), spec.skips_checkers);
-        let has_checkers = definition.has_checkers();
-        Ok(Self { places, branches, skips_checkers, has_checkers, contents, scenario, origin })
+        Ok(Self { places, branches, skips_checkers, contents, scenario, origin })
     }
 }
 

@@ -7,6 +7,7 @@ mod drawn_names;
 mod guided;
 mod ordering;
 mod rollback;
+mod screens;
 mod second_runs;
 
 use std::collections::BTreeSet;
@@ -67,6 +68,8 @@ pub struct Submitter {
     unchecked: BTreeSet<RunName>,
     /// The outstanding runs that a hunt's guide has been shown already.
     shown_early: BTreeSet<RunName>,
+    /// Whether its order asks for screens, in which it no longer believes.
+    has_stale_order: bool,
     is_stopping: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
@@ -167,7 +170,8 @@ impl Submitter {
             }
         };
         sweep.reach(&feed, |_| false, Duration::ZERO, OnLoss::Commit).await?;
-        Ok(Self {
+        let refuted = feed.fold.lock().survey.values().find(|run| run.disagreement().is_some());
+        let mut submitter = Self {
             sweep: sweep.clone(),
             policy,
             crew,
@@ -181,13 +185,18 @@ impl Submitter {
             chosen: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             shown_early: BTreeSet::new(),
+            has_stale_order: false,
             is_stopping: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
             slow_cpu: watch::Sender::default(),
             receipt,
             outage: None,
-        })
+        };
+        if let Some(history) = refuted {
+            submitter.heed_screen_of(&history);
+        }
+        Ok(submitter)
     }
 
     pub fn asked_runs(&self) -> usize {
@@ -357,6 +366,12 @@ impl Submitter {
         self.begin(watcher).await?;
         let (mut check, mut receipt_due) = (self.inquire(), Instant::now());
         while !self.has_stopped() {
+            if self.has_stale_order && !self.is_stopping {
+                self.withdraw(false).await;
+                self.doubt_screened_passes();
+                self.place().await?;
+                check = self.inquire();
+            }
             let groups = self.extend(more);
             let mut known = groups.concat();
             known.retain(|run| self.feed.fold.lock().survey.contains(run));
@@ -420,6 +435,7 @@ impl Submitter {
     /// Acts on what is known of an outstanding run.
     async fn review(&mut self, run: &RunName, watcher: &mut Watcher<'_>) -> Result<()> {
         let mut history = self.feed.fold.history(run);
+        self.heed_screen_of(&history);
         let can_go_on = !history.is_waiting() || self.supply(&mut history).await?;
         if can_go_on && history.need(&self.policy).is_some() {
             self.unchecked.extend(awaits_second_run(&history).then(|| run.clone()));

@@ -1,6 +1,6 @@
 #!/bin/bash
 # What goes wrong: a program writes far outside its memory, and `--screen` passes it.
-# Cause: screened hosts are packed, so the write reaches a neighbour, and only a failure gets a second run.
+# Cause: screened hosts are packed, so the write reaches a neighbour, and only a failure, the first seed and a sample get a second run.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"
 
 mkdir project
@@ -13,6 +13,6 @@ cc -O1 -D_GNU_SOURCE -I "$LIB/../../../guests" -o project/lodger "$LIB/../../../
 } > project/s.yaml
 sweep() { t sweep project/s.yaml --seeds 1 --jobs 1 --store "$@"; }
 sweep plain; grep -q 'signal 11\|SIGSEGV' out || unsure "the control: $(said 4)"
-sweep screened --screen && bug "the wild pointer passed"
+sweep screened --screen --rerun-percent 0 && bug "the wild pointer passed"
 [ $rc = 1 ] || unsure "$(said)"
 gone "the seed failed"

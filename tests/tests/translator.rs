@@ -1,8 +1,8 @@
-//! What the translator costs a native guest, in counts that don't depend on the machine's load.
+//! That a native guest can't tell its translations, and what they cost, in counts that don't depend on the machine's load.
 
 use std::process::Command;
 
-use tidelock_tests::{Bench, execute};
+use tidelock_tests::{Bench, alone, counted, execute};
 
 fn count(bench: &Bench, name: &str) -> u64 {
     bench.json("run/stats.json")[name].as_u64().expect("it is counted")
@@ -31,4 +31,16 @@ fn pages_in_doubt_do_not_draw_their_program_into_the_cache() {
     assert!(bench.output("run", "client", "stdout").contains("connections in"));
     let blocks = count(&bench, "translated_blocks");
     assert!(blocks < 1000, "{blocks} blocks");
+}
+
+#[test]
+fn no_call_or_return_of_generated_code_shows_its_translation() {
+    let bench = Bench::with_program("caller");
+    let on_linux = execute(&mut Command::new(bench.path("caller"))).expect(0).stdout;
+    let scenario = alone("./caller", "");
+    bench.run(&scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), on_linux);
+    bench.tidelock("replay run --disturb").expect(0).says("identical");
+    bench.run(&counted(&scenario), "counted", "").expect(0);
+    assert_eq!(bench.output("counted", "host", "stdout"), on_linux);
 }

@@ -13,7 +13,7 @@ use tidelock_translate::{Interruption, Stop};
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, counted, debug, disturb, gate, host, meter, watchdog};
+use crate::{cause, counted, coverage, debug, disturb, gate, host, meter, watchdog};
 
 /// Around a file's page that is in doubt lies code that needs no translating, and each process pays for its own
 /// translations in memory. So a block of that code is translated only once so many faults have paid for it.
@@ -38,9 +38,10 @@ impl Stays {
 }
 
 /// Whether to translate the block at `address`. If not, the stay ends and the block runs in place.
+/// Coverage must see trampolines too, which could.
 pub fn wants_block(address: u64) -> bool {
     let stays = this().stays.get();
-    if meter::is_on() || host::kernel().touches_generated_code(address) {
+    if meter::is_on() || coverage::is_on() || host::kernel().touches_generated_code(address) {
         return true;
     }
     let Some(credit) = stays.credit.checked_sub(FAULTS_A_BLOCK) else { return false };
@@ -132,7 +133,10 @@ fn has_late_ticks() -> bool {
 /// Whether the thread, which has just left a lean translation, is to end its stay so that a tick can look at it.
 #[inline]
 pub fn is_awaited() -> bool {
-    has_late_ticks() && counted::translator().is_lean() && !this().is_entry_stepped.get()
+    has_late_ticks()
+        && counted::translator().is_lean()
+        && !this().is_entry_stepped.get()
+        && !coverage::is_on()
 }
 
 /// A tick has come in the cache, where the thread can't be looked at. If nothing else would end its stay, this does,

@@ -29,6 +29,11 @@ pub enum Figure {
         from_s: u64,
         until_s: u64,
     },
+    /// On all processors: a hunt of `first_runs` and `runs` more, less one of `first_runs`.
+    CpuOfHuntedSeed {
+        first_runs: u32,
+        runs: u32,
+    },
     Memory,
 }
 
@@ -38,6 +43,7 @@ impl Figure {
             Self::Wall => "s",
             Self::Cpu => "core-s",
             Self::SteadyCpu { .. } => "core-s a simulated second",
+            Self::CpuOfHuntedSeed { .. } => "core-s a seed",
             Self::Memory => "MiB",
         }
     }
@@ -107,7 +113,7 @@ impl Server {
 }
 
 impl Case {
-    fn new(name: &str, scenario: &str, command: &str, figure: Figure) -> Self {
+    pub fn new(name: &str, scenario: &str, command: &str, figure: Figure) -> Self {
         let (name, scenario, command) = (name.into(), scenario.into(), command.into());
         Self { name, scenario, before: Vec::new(), command, new_option: None, figure, native: None }
     }
@@ -132,6 +138,7 @@ pub fn all() -> Vec<Case> {
     cases.extend(commands("small", &fixed(SMALL), 40));
     cases.extend(commands("large", &large, 2));
     cases.extend(main_job());
+    cases.extend(super::hunts::all());
     cases
 }
 

@@ -66,6 +66,13 @@ impl Stand {
                 };
                 Ok((cpu_s(until_s)? - cpu_s(from_s)?) / (until_s - from_s) as f64)
             }
+            Figure::CpuOfHuntedSeed { first_runs, runs } => {
+                let cpu_s = |runs: u32| -> Result<f64> {
+                    self.shell.remove_path(self.folder(build).join(".cache/tidelock/snapshots"))?;
+                    Ok(self.finish(command()?.args(["--runs", &runs.to_string()]))?.cpu_s)
+                };
+                Ok((cpu_s(first_runs + runs)? - cpu_s(first_runs)?) / f64::from(runs))
+            }
             Figure::Memory => {
                 let engine = command()?.stderr(Stdio::null()).spawn()?;
                 Ok(memory::peak_bytes(engine)? / f64::from(1 << 20))
@@ -104,7 +111,7 @@ impl Stand {
         let (tidelock, folder) = (&self.builds[build as usize].0, self.folder(build));
         self.shell.remove_path(folder.join("out"))?;
         let mut command = match figure {
-            Figure::Wall | Figure::Memory => Command::new("env"),
+            Figure::Wall | Figure::CpuOfHuntedSeed { .. } | Figure::Memory => Command::new("env"),
             Figure::Cpu | Figure::SteadyCpu { .. } => on_one_core()?,
         };
         command.arg(tidelock).args(arguments.split_whitespace()).current_dir(folder);
@@ -112,14 +119,15 @@ impl Stand {
         Ok(command)
     }
 
-    /// Scenarios check their own answers, so only a success counts, or a `diff` that finds something.
+    /// Scenarios check their own answers, so only a success counts, or a `diff` or a `hunt` that finds something.
     fn finish(&self, command: &mut Command) -> Result<Times> {
         let complaints = tempfile::NamedTempFile::new()?;
         let (before_s, started) = (descendants_cpu_s()?, Instant::now());
         let status = command.stderr(complaints.reopen()?).status()?;
         let wall_s = started.elapsed().as_secs_f64();
         let cpu_s = descendants_cpu_s()? - before_s;
-        let expected = i32::from(command.get_args().any(|argument| argument == "diff"));
+        let is = |name: &str| command.get_args().any(|argument| argument == name);
+        let expected = i32::from(is("diff") || is("hunt") && status.code() == Some(1));
         let said = self.shell.read_file(&complaints)?;
         ensure!(status.code() == Some(expected), "{command:?}: {}\n{said}", status);
         Ok(Times { wall_s, cpu_s })

@@ -1,7 +1,7 @@
 //! A sweep's seeds, as lines for people and for scripts.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +19,9 @@ use tidelock_untrusted::Escaped;
 use crate::tested;
 use crate::verdicts;
 use crate::{Known, Status};
+
+/// The status of a failure that a screen has had, and the exact run of its seed has not.
+const UNCONFIRMED: &str = "unconfirmed";
 
 /// One word for where a seed stands.
 pub fn status(state: &State) -> &'static str {
@@ -52,7 +55,20 @@ pub fn troubles(history: &History, policy: &Policy) -> Vec<(&'static str, String
     let has_result = !results(&state).is_empty() || history.is_lost();
     let given_up = history.given_up(policy).filter(|_| has_result).map(State::SetAside);
     let of = |state| causes(&state).into_iter().map(move |cause| (status(&state), cause));
-    [state].into_iter().chain(given_up).flat_map(of).collect()
+    let unconfirmed = history.unconfirmed_failures().into_iter();
+    let unconfirmed = unconfirmed.map(|cause| (UNCONFIRMED, Escaped::field(cause).to_string()));
+    [state].into_iter().chain(given_up).flat_map(of).chain(unconfirmed).collect()
+}
+
+/// Returns a line for each failure of these runs that only a screen has had.
+pub fn unconfirmed(runs: impl Iterator<Item = Arc<History>>) -> Vec<String> {
+    let mut lines = Vec::new();
+    for run in runs {
+        for cause in run.unconfirmed_failures() {
+            lines.push(format!("{UNCONFIRMED}: only the screen of seed {} had: {cause}", run.name));
+        }
+    }
+    lines
 }
 
 /// The causes without escaping, as a guest or a worker wrote them. Only JSON and HTML can show
@@ -158,6 +174,9 @@ struct FinishedLine<'a> {
     standing: Option<Novelty>,
     started_ms: u64,
     state: &'static str,
+    /// The failures that only a screen of it has had.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    unconfirmed: BTreeSet<&'a String>,
     undecided: bool,
     worker: &'a str,
 }
@@ -175,12 +194,16 @@ impl<'a> From<&'a Triage> for FindingsJson<'a> {
 /// Only a finished seed has an `outcome`.
 pub fn to_json(history: &History, findings: &FindingsJson<'_>, known: Option<&Known>) -> String {
     let (&RunName { seed, ref branches }, state) = (&history.name, history.state());
+    let unconfirmed = history.unconfirmed_failures();
     let State::Finished(result) = state else {
-        let line = json!({
+        let mut line = json!({
             "seed": seed, "seed_text": seed.to_string(), "branches": branches,
             "state": status(&state).to_lowercase().replace(' ', "_"),
             "cause": raw_causes(&state).first(), "digests": digests(&state),
         });
+        if !unconfirmed.is_empty() {
+            line[UNCONFIRMED] = json!(unconfirmed);
+        }
         return line.to_string();
     };
     let (outcome, failures) = for_scripts(result);
@@ -206,6 +229,7 @@ pub fn to_json(history: &History, findings: &FindingsJson<'_>, known: Option<&Kn
             .map(|known| if known.is_news(history) { Novelty::New } else { Novelty::Ongoing }),
         started_ms: result.started_ms,
         state: "finished",
+        unconfirmed,
         undecided: outcome != result.outcome,
         worker: &result.worker,
     };

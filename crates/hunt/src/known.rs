@@ -91,9 +91,10 @@ impl Known {
         self.records.get(signature)
     }
 
-    /// Whether the run has two results, or a failure that is not known. A named error is no failure.
+    /// Whether the run has two results, or a failure that is not known or that only a screen has had. A named error is no failure.
     pub fn is_exceeded_by(&self, history: &History) -> bool {
         match (history.state(), result_of(history)) {
+            _ if !history.unconfirmed_failures().is_empty() => true,
             (State::Finished(_) | State::Unreachable(_), Some(result)) => !self.covers(result),
             _ => history.has_failed(),
         }

@@ -82,7 +82,8 @@ async fn sweep_page(sweep: &Sweep, known: Option<Known>) -> Result<String> {
     });
     let triage = triage(sweep, &|| Box::new(runs()), trouble.is_some(), known.as_ref(), true).await;
     let troubles = sweep.split().await?.into_iter().chain(trouble).map(|error| error.to_string());
-    let notes = Vec::from_iter(troubles.chain(sweep.doubts().await?).chain(unmet.lines()));
+    let mut notes = Vec::from_iter(troubles.chain(sweep.doubts().await?).chain(unmet.lines()));
+    notes.extend(findings::unconfirmed(survey.values()));
     Ok(tidelock_report::sweep_report(
         &title,
         &totals,

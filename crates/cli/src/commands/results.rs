@@ -89,7 +89,9 @@ impl Results {
             ));
             has_lost_runs = true;
         }
-        doubts.iter().for_each(|doubt| note(format_args!("warning: {}", Escaped::field(doubt))));
+        for doubt in doubts.into_iter().chain(findings::unconfirmed(survey.values())) {
+            note(format_args!("warning: {}", Escaped::field(doubt)));
+        }
         let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
         unmet.lines().for_each(note);
         if known.is_some() && !self.failures {

@@ -73,6 +73,8 @@ pub(super) struct Lane {
     pub again: BTreeMap<RunName, Instant>,
     /// When it last got a job, by the dispatcher's count.
     pub turn: u64,
+    /// When it last got a job, or was opened.
+    pub moved: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -88,7 +90,7 @@ pub(super) enum LaneState {
 impl Lane {
     fn new(terms: Terms, state: LaneState) -> Self {
         let (seeds, runs, fresh, again) = Default::default();
-        Self { terms, seeds, runs, state, fresh, ordered: 0, again, turn: 0 }
+        Self { terms, seeds, runs, state, fresh, ordered: 0, again, turn: 0, moved: None }
     }
 
     pub fn includes(&self, run: &RunName) -> bool {
@@ -99,6 +101,21 @@ impl Lane {
 
     pub fn queued(&self) -> usize {
         self.fresh.len() + self.again.len()
+    }
+
+    /// Returns its queue as [`RunQueue::spans`] does. A run may be in several.
+    pub fn queued_spans(&self) -> impl Iterator<Item = (&RunName, u64)> {
+        self.fresh.spans().chain(self.again.keys().map(|run| (run, 0)))
+    }
+
+    /// Whether it is a sweep's.
+    pub fn has_seeds(&self) -> bool {
+        !self.seeds.is_empty()
+    }
+
+    pub fn runs_asked(&self) -> usize {
+        self.runs.len()
+            + self.seeds.iter().map(|(first, last)| (last - first) as usize + 1).sum::<usize>()
     }
 }
 
@@ -198,7 +215,7 @@ impl Agenda {
 
     /// Lost runs are from now on made again on these terms, whether or not any order stands.
     pub fn repair_on(&mut self, terms: &Terms, state: LaneState) {
-        let terms = Terms { job_runs: None, ..terms.clone() };
+        let terms = Terms { job_runs: None, ends_with_submitter: false, ..terms.clone() };
         let lane = self.lanes.entry(REPAIRS).or_insert_with(|| Lane::new(terms.clone(), state));
         lane.terms = terms;
     }
@@ -212,7 +229,7 @@ impl Agenda {
 
     /// Finds what the order lacks. This is the only work that grows with a sweep's results, and is done
     /// once. A seed of which nothing is known yet costs nothing.
-    pub fn open(&mut self, order: OrderId) {
+    pub fn open(&mut self, order: OrderId, now: Instant) {
         let lane = &self.lanes[&order];
         let (mut known, mut lost) =
             (Vec::from_iter(self.held.keys().map(|run| run.seed)), Vec::new());
@@ -235,6 +252,7 @@ impl Agenda {
         }
         let lane = self.lanes.get_mut(&order).expect("it was there above");
         (lane.ordered, lane.fresh, lane.state) = (fresh.len(), fresh, LaneState::Open);
+        lane.moved = Some(now);
     }
 
     /// The count of the workers that died of each run was lost with the last dispatcher. A run that

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::Assignment;
 use super::agenda::{Agenda, LaneState, REPAIRS};
-use super::roster::{Member, Roster};
+use super::roster::{Member, Roster, slots};
 use crate::attempt::{Entry, Event};
 use crate::blame::{self, Ruling, Witnesses};
 use crate::history::Need;
@@ -138,16 +138,15 @@ impl Agenda {
 
     pub fn job_runs(&self, order: OrderId) -> usize {
         let lane = &self.lanes[&order];
-        lane.terms.job_runs.unwrap_or_else(|| self.costs.job_runs(lane.ordered))
+        // A hunt goes by processor time, but runs that mostly wait must spread over the workers too.
+        let asked = lane.terms.job_runs.map(|runs| runs.min(self.costs.runs_in_job_time()));
+        asked.unwrap_or_else(|| self.costs.job_runs(lane.ordered))
     }
 
     /// Lost runs come all at once, and in numbers that no order has foretold.
     fn job_sizes(&self, order: OrderId, asker: &Asker) -> JobSizes {
         let workers = asker.roster.present(asker.terms.policy.lease, asker.now);
-        let slots = workers
-            .take(self.lost.len())
-            .map(|worker| worker.profile.jobs)
-            .fold(0, usize::saturating_add);
+        let slots = slots(workers.take(self.lost.len()));
         JobSizes {
             of_new_runs: self.job_runs(order),
             of_lost_runs: self.costs.repair_runs(self.lost.len(), slots),

@@ -12,12 +12,15 @@
 //! [`Office`] reads the ledger for it.
 
 mod agenda;
+mod attendance;
 pub mod backpressure;
 pub mod blame;
 mod choose;
 mod desk;
 mod messages;
 mod office;
+mod overview;
+mod pace;
 mod queue;
 mod race;
 mod roster;
@@ -38,12 +41,15 @@ use tidelock_store::{
 use tokio::time::Instant;
 
 use self::agenda::{Agenda, LaneState, REPAIRS};
+use self::attendance::Attendance;
 pub use self::desk::Desk;
 pub use self::messages::{
-    Allowed, Answer, Assignment, Call, JobId, Obstacle, Overview, Profile, Report, Share, Standing,
+    Allowed, Answer, Assignment, Call, Certificate, JobId, Obstacle, Profile, Report, Standing,
     Wish,
 };
 pub use self::office::Office;
+pub use self::overview::{OrderStatus, Overview, Share, WorkerState, WorkerStatus};
+use self::pace::Field;
 pub use self::roster::Member;
 pub use self::roster::Roster;
 use self::share::{Charge, Shares};
@@ -78,6 +84,10 @@ pub struct Dispatcher {
     leases: BTreeMap<JobId, Lease>,
     /// The jobs that are slow, and may be raced.
     overdue: Vec<JobId>,
+    /// The jobs that may be on slow machines, and may be raced from others.
+    lagging: Vec<JobId>,
+    field: Field,
+    attendance: Attendance,
     /// The orders that wait only for slow jobs.
     held_up: BTreeSet<(Hash, OrderId)>,
     shares: Shares,
@@ -110,6 +120,9 @@ impl Dispatcher {
             roster: Roster::new(now),
             leases: BTreeMap::new(),
             overdue: Vec::new(),
+            lagging: Vec::new(),
+            field: Field::default(),
+            attendance: Attendance::default(),
             held_up: BTreeSet::new(),
             shares: Shares::default(),
             turn: 0,
@@ -133,6 +146,9 @@ impl Dispatcher {
     pub fn place(&mut self, sweep: Hash, order: Order, is_inherited: bool) {
         let state = if is_inherited { LaneState::Inherited } else { LaneState::New };
         let repairs = self.scope == Scope::Fleet;
+        if !self.is_withdrawn(sweep, order.id) {
+            self.attendance.place(sweep, &order);
+        }
         let agenda = self.agenda(sweep);
         if repairs {
             agenda.repair_on(&order.terms, state);
@@ -141,7 +157,10 @@ impl Dispatcher {
     }
 
     pub fn withdraw(&mut self, sweep: Hash, orders: &[OrderId]) {
-        orders.iter().for_each(|&order| self.agenda(sweep).withdraw(order));
+        for &order in orders {
+            self.agenda(sweep).withdraw(order);
+            self.attendance.withdraw(sweep, order);
+        }
     }
 
     /// `fold` has all that the ledger had a moment ago, so the sweep's jobs can now be handed out.
@@ -194,7 +213,8 @@ impl Dispatcher {
         self.agendas.get(&sweep).is_some_and(|agenda| !agenda.waiting.is_empty())
     }
 
-    /// The facts by which postponed runs get another chance. Workers may not commit those.
+    /// The facts by which postponed runs get another chance, or forsaken orders are withdrawn. Workers may not
+    /// commit those.
     pub fn take_pardons(&mut self) -> Vec<Fact> {
         std::mem::take(&mut self.pardons)
     }
@@ -228,6 +248,7 @@ impl Dispatcher {
         }
         call.storing.into_iter().for_each(|job| self.discharge(job, false));
         for job in let_go {
+            self.judge_pace(job, now - self.leases[&job].taken, false);
             self.discharge(job, true);
             self.release(job, now);
         }
@@ -242,6 +263,7 @@ impl Dispatcher {
         let sweep = lease.assignment.sweep;
         if let Some(cost) = report.cost {
             self.window.add(cost, now);
+            self.judge_pace(report.job, cost.simulation, true);
             if report.memory_bytes > 0 {
                 self.agenda(sweep).costs.add_memory(report.memory_bytes);
             }
@@ -266,7 +288,7 @@ impl Dispatcher {
         let (turn, agenda) = (self.turn, self.agenda(assignment.sweep));
         agenda.hold(&assignment.job);
         let user = agenda.lanes.get_mut(&assignment.order).map_or_else(String::new, |lane| {
-            lane.turn = turn;
+            (lane.turn, lane.moved) = (turn, Some(now));
             lane.terms.user.clone()
         });
         let time = agenda.costs.time_of(assignment.job.tasks.len());
@@ -312,6 +334,9 @@ impl Dispatcher {
             self.release(assignment.id, now);
         }
         self.find_overdue(now);
+        self.survey_field(now);
+        self.lagging = self.find_lagging(now);
+        self.pardons.extend(self.attendance.pass(elapsed.min(STALL)));
         self.roster.forget_the_gone(now);
 
         let in_flight = self.leases.len() as u64;
@@ -339,7 +364,7 @@ impl Dispatcher {
         let overtaken = Vec::from_iter(member.jobs.iter().copied().filter(is_overtaken));
         let job = match wish {
             Wish::Job { free_bytes } => self.assign(worker, free_bytes, now),
-            Wish::Nothing | Wish::Leave => None,
+            Wish::Nothing | Wish::Drain | Wish::Leave => None,
         };
         if job.is_none() && overtaken.is_empty() && wish != Wish::Leave {
             return None;

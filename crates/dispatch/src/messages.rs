@@ -50,6 +50,8 @@ pub enum Wish {
         free_bytes: u64,
     },
     Nothing,
+    /// Nothing, ever again: the worker only finishes the jobs that it has.
+    Drain,
     /// The worker is ending.
     Leave,
 }
@@ -68,6 +70,17 @@ pub struct Profile {
     /// The most that one run can have. `None` if it is to try any run, as when it packs.
     pub memory_bytes: Option<u64>,
     pub allowed: Allowed,
+    #[serde(default)]
+    pub certificate: Option<Certificate>,
+}
+
+/// What a worker says of its certificate, for the fleet's status.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Certificate {
+    pub name: String,
+    /// These two are Unix times. From the first on it should be renewed.
+    pub due_s: u64,
+    pub expires_s: u64,
 }
 
 /// What a worker's owner lets it run.
@@ -146,25 +159,9 @@ pub struct Standing {
     #[serde(default)]
     pub slow_cpu: Duration,
     pub bottleneck: Option<Bottleneck>,
-}
-
-/// One user's part of a fleet.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    pub user: String,
-    /// Those that workers have now.
-    pub jobs: usize,
-    /// About how many runs no worker has yet.
-    pub queued_runs: usize,
-}
-
-/// A fleet's work, for its status.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Overview {
-    pub workers: usize,
-    /// The most jobs that are handed out at a time.
-    pub window: u64,
-    pub shares: Vec<Share>,
+    /// How many of its runs the workers could have at once. A hunt chooses its runs by that.
+    #[serde(default)]
+    pub capacity: usize,
 }
 
 impl Call {

@@ -9,6 +9,7 @@ use tidelock_inputs::Hash;
 use tokio::time::Instant;
 
 use super::choose::Asker;
+use super::pace::Pace;
 use super::{Assignment, Dispatcher, Lease};
 use crate::RunName;
 use crate::job::{OrderId, WorkerId};
@@ -86,17 +87,22 @@ impl Dispatcher {
         rival: Option<(Hash, OrderId)>,
         now: Instant,
     ) -> Option<Assignment> {
-        let is_sound = self.roster.member(worker).stalled_since.is_none();
+        let member = self.roster.member(worker);
+        let is_sound = member.stalled_since.is_none();
+        let may_outpace = is_sound && rival.is_none() && member.record.pace() != Pace::Slow;
+        let lagging = if may_outpace { &self.lagging[..] } else { &[] };
         let is_due = |order: &(Hash, OrderId)| {
             rival.is_none_or(|rival| is_sound && rival != *order && self.held_up.contains(order))
         };
         // The slow job's own order may have been withdrawn, so any order may want its runs.
-        let race = self.overdue.iter().find_map(|job| {
+        let race = self.overdue.iter().chain(lagging).find_map(|job| {
             let slow = &self.leases.get(job)?.assignment;
             let mut orders = self.orders_of(slow.sweep).filter(is_due);
             orders.find_map(|(_, order)| self.race_against(slow, order, worker, free_bytes, now))
         })?;
-        self.overdue.retain(|job| self.leases.get(job).is_some_and(|lease| !lease.overlaps(&race)));
+        for jobs in [&mut self.overdue, &mut self.lagging] {
+            jobs.retain(|job| self.leases.get(job).is_some_and(|lease| !lease.overlaps(&race)));
+        }
         self.held_up = &self.held_up - &self.awaiting(&race).collect();
         Some(race)
     }
@@ -113,7 +119,7 @@ impl Dispatcher {
         let (agenda, member) = (&self.agendas[&sweep], roster.member(worker));
         let run_bytes = agenda.costs.memory_bytes.value as u64;
         if agenda.costs.room_on(&member.profile) > free_bytes
-            || !self.may_serve(worker, sweep, order, now)
+            || !self.may_serve(member, sweep, order, now)
             || member.jobs.iter().any(|job| self.leases[job].overlaps(slow))
         {
             return None;
@@ -125,7 +131,7 @@ impl Dispatcher {
 }
 
 impl Lease {
-    fn runs(&self) -> impl Iterator<Item = (Hash, &RunName)> {
+    pub(super) fn runs(&self) -> impl Iterator<Item = (Hash, &RunName)> {
         self.assignment.job.runs().map(|run| (self.assignment.sweep, run))
     }
 

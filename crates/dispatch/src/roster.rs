@@ -7,10 +7,13 @@ use tidelock_inputs::Hash;
 use tokio::time::Instant;
 
 use super::messages::{Call, JobId, Obstacle, Profile, Wish};
+use super::pace::Record;
 use crate::job::WorkerId;
 
 /// A worker that has no job and has been silent this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(300);
+/// Where no lease says otherwise, a worker counts until it has been silent this long.
+const PRESENCE: Duration = Duration::from_secs(10);
 /// So many workers of a machine may always have jobs, so that a rehearsal has several on any machine.
 const MIN_BUSY_WORKERS: usize = 4;
 
@@ -23,6 +26,8 @@ pub struct Member {
     /// The wish of the call that has yet to be answered.
     pub open_call: Option<Wish>,
     has_left: bool,
+    pub(super) is_draining: bool,
+    pub(super) record: Record,
     pub jobs: BTreeSet<JobId>,
     /// When a job of its own became overdue, if it has ended none since.
     pub stalled_since: Option<Instant>,
@@ -51,6 +56,10 @@ pub struct Roster {
 impl Member {
     /// Whether it takes jobs, as far as a `lease` of silence can tell.
     pub fn is_present(&self, lease: Duration, now: Instant) -> bool {
+        !self.is_draining && self.is_alive(lease, now)
+    }
+
+    fn is_alive(&self, lease: Duration, now: Instant) -> bool {
         !self.has_left && (self.open_call.is_some() || now < self.heard + lease)
     }
 
@@ -74,6 +83,8 @@ impl Roster {
             heard: now,
             open_call: None,
             has_left: false,
+            is_draining: false,
+            record: Record::default(),
             jobs: BTreeSet::new(),
             stalled_since: None,
             rests: BTreeMap::new(),
@@ -84,6 +95,7 @@ impl Roster {
         }
         (member.sequence, member.heard, member.open_call) = (call.sequence, now, Some(call.wish));
         member.has_left = call.wish == Wish::Leave;
+        member.is_draining = call.wish == Wish::Drain;
         let machine = self.machines.entry(member.profile.machine.clone()).or_default();
         machine.has_idle_processor = call.has_idle_processor;
         true
@@ -108,13 +120,24 @@ impl Roster {
         self.members.values().filter(move |member| member.is_present(lease, now))
     }
 
-    /// The latest caller comes first, since it is the likeliest to be alive and to have the files.
-    /// Stalled workers come last.
+    /// The workers that take jobs.
+    pub(super) fn at_hand(&self, now: Instant) -> impl Iterator<Item = &Member> {
+        self.present(PRESENCE, now)
+    }
+
+    pub(super) fn draining(&self, now: Instant) -> impl Iterator<Item = &Member> {
+        self.members
+            .values()
+            .filter(move |member| member.is_draining && member.is_alive(PRESENCE, now))
+    }
+
+    /// Quick workers come first, and stalled ones last. Among equals the latest caller is first, since it is the
+    /// likeliest to be alive and to have the files.
     pub fn asking(&self) -> Vec<WorkerId> {
         let asks = |member: &&Member| matches!(member.open_call, Some(Wish::Job { .. }));
         let mut asking = Vec::from_iter(self.members.values().filter(asks));
         asking.sort_by_key(|member| {
-            (member.stalled_since.is_some(), std::cmp::Reverse(member.heard))
+            (member.stalled_since.is_some(), member.record.pace(), std::cmp::Reverse(member.heard))
         });
         asking.into_iter().map(|member| member.profile.id).collect()
     }
@@ -172,4 +195,9 @@ impl Roster {
             self.machines.retain(|name, _| used.contains(name));
         }
     }
+}
+
+/// Returns how many runs the `workers` can make at once.
+pub(super) fn slots<'a>(workers: impl Iterator<Item = &'a Member>) -> usize {
+    workers.map(|worker| worker.profile.jobs).fold(0, usize::saturating_add)
 }

@@ -1,13 +1,15 @@
-//! Whose job a worker gets next: the users' fair shares, within the window, or a slow job to race.
+//! Whose job a worker gets next: by priority and then by the users' fair shares, within the window, or a slow job to race.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelock_inputs::Hash;
 use tokio::time::Instant;
 
-use super::agenda::LaneState;
+use super::agenda::{Lane, LaneState};
 use super::choose::Asker;
+use super::roster::Member;
 use super::{Assignment, Dispatcher, Scope};
 use crate::job::{OrderId, WorkerId};
 
@@ -69,7 +71,7 @@ impl Dispatcher {
             let agenda = &self.agendas[sweep];
             !agenda.lanes[order].again.is_empty() || !agenda.postponed.is_empty()
         };
-        self.has_room() && !(lanes.is_empty() && self.overdue.is_empty())
+        self.has_room() && !(lanes.is_empty() && self.overdue.is_empty() && self.lagging.is_empty())
             || lanes.iter().any(passes_window)
     }
 
@@ -91,7 +93,7 @@ impl Dispatcher {
         let has_room = self.has_room();
         let mut chosen = None;
         for (sweep, order) in self.lanes_by_share(now) {
-            if !self.may_serve(worker, sweep, order, now) {
+            if !self.may_serve(self.roster.member(worker), sweep, order, now) {
                 continue;
             }
             chosen = has_room
@@ -100,6 +102,7 @@ impl Dispatcher {
             if chosen.is_some() {
                 break;
             }
+            let takes_fresh = has_room && !self.leaves_to_quicker(worker, sweep, order, now);
             let agenda = self.agendas.get_mut(&sweep).expect("it is active");
             let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
             let run_bytes = agenda.costs.memory_bytes.value as u64;
@@ -111,7 +114,7 @@ impl Dispatcher {
             }
             let asker = Asker { member, roster: &self.roster, sweep, terms, run_bytes, now };
             let job = agenda.take_again(order, &asker);
-            let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
+            let job = job.or_else(|| takes_fresh.then(|| agenda.take_fresh(order, &asker))?);
             self.pardons.extend(agenda.resume_postponed(order, &asker));
             if let Some(job) = job {
                 chosen = Some(agenda.assignment(order, job, &asker));
@@ -138,21 +141,29 @@ impl Dispatcher {
         self.active.iter().flat_map(of_sweep).sum()
     }
 
+    /// The orders that have runs queued.
+    pub(super) fn queues(&self) -> impl Iterator<Item = ((Hash, OrderId), &Lane)> {
+        let lanes = self.active.iter().flat_map(|sweep| {
+            self.agendas[sweep].lanes.iter().map(|(&order, lane)| ((*sweep, order), lane))
+        });
+        lanes.filter(|(_, lane)| lane.queued() > 0)
+    }
+
     pub(super) fn may_serve(
         &self,
-        worker: WorkerId,
+        member: &Member,
         sweep: Hash,
         order: OrderId,
         now: Instant,
     ) -> bool {
-        let (member, agenda) = (self.roster.member(worker), &self.agendas[&sweep]);
+        let agenda = &self.agendas[&sweep];
         let run_bytes = agenda.costs.memory_bytes.value as u64;
         let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
         agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
             && member.rests.get(&sweep).is_none_or(|&until| until <= now)
     }
 
-    /// The orders that may have a job, and first those of the user who has the fewest. Among one
+    /// The orders that may have a job, by priority, and then first those of the user who has the fewest. Among one
     /// user's orders the same holds, and between equals the one that has waited longest is first.
     fn lanes_by_share(&mut self, now: Instant) -> Vec<(Hash, OrderId)> {
         let mut lanes = Vec::new();
@@ -168,7 +179,7 @@ impl Dispatcher {
                     continue;
                 }
                 if lane.state != LaneState::Open {
-                    agenda.open(order);
+                    agenda.open(order, now);
                     let runs = agenda.job_runs(order);
                     let bytes = agenda.costs.bytes.value * runs as f64;
                     self.window.expect(agenda.costs.time_of(runs), bytes, now);
@@ -177,7 +188,11 @@ impl Dispatcher {
                 if lane.queued() > 0 || !agenda.postponed.is_empty() {
                     let user = self.shares.users.get(&lane.terms.user).copied().unwrap_or_default();
                     let jobs = self.shares.orders.get(&order).copied().unwrap_or(0);
-                    lanes.push(((user, jobs, lane.turn), *sweep, order));
+                    lanes.push((
+                        (Reverse(lane.terms.priority), user, jobs, lane.turn),
+                        *sweep,
+                        order,
+                    ));
                     is_active = true;
                 }
             }

@@ -18,6 +18,8 @@ const MIN_JOBS: usize = 256;
 const MIN_REPAIRS_PER_SLOT: usize = 2;
 /// A mean follows about so many of the latest values.
 const SAMPLE: u32 = 100;
+/// The typical time of a run is the median of so many, drawn from all.
+const TYPICAL_SAMPLE: usize = 63;
 /// Whoever can add a result can claim any time.
 const MAX_RUN_S: f64 = 1e6;
 
@@ -35,6 +37,34 @@ pub(super) struct Costs {
     pub bytes: Mean,
     pub memory_bytes: Mean,
     peak_memory_bytes: u64,
+    typical_ms: Median,
+}
+
+/// The latest values won't do for a median: the slow machines' results of one round come last, and together.
+#[derive(Default)]
+struct Median {
+    /// They ascend.
+    sample: Vec<u64>,
+    count: usize,
+}
+
+impl Median {
+    /// Reservoir sampling, with a hash of the count for chance.
+    fn add(&mut self, value: u64) {
+        self.count += 1;
+        if self.sample.len() == TYPICAL_SAMPLE {
+            let place = fastrand::Rng::with_seed(self.count as u64).usize(..self.count);
+            if place >= TYPICAL_SAMPLE {
+                return;
+            }
+            self.sample.remove(place);
+        }
+        self.sample.insert(self.sample.partition_point(|&other| other < value), value);
+    }
+
+    fn value(&self) -> u64 {
+        self.sample.get(self.sample.len() / 2).copied().unwrap_or(0)
+    }
 }
 
 impl Mean {
@@ -48,6 +78,7 @@ impl Costs {
     pub fn add(&mut self, result: &RunResult, stored_bytes: u64) {
         self.wall_s.add(MAX_RUN_S.min(result.run_ms as f64 / 1e3));
         self.processor_s.add(MAX_RUN_S.min(result.cpu_us as f64 / 1e6));
+        self.typical_ms.add(result.run_ms.min(MAX_RUN_S as u64 * 1000));
         self.bytes.add(stored_bytes as f64);
     }
 
@@ -64,6 +95,20 @@ impl Costs {
     /// Earlier runs may have had several processors, and the next may have only one.
     pub fn time_of(&self, runs: usize) -> Duration {
         Duration::from_secs_f64(self.wall_s.value.max(self.processor_s.value) * runs as f64)
+    }
+
+    /// The mean of the latest runs.
+    pub fn wall_time(&self) -> Duration {
+        Duration::from_secs_f64(self.wall_s.value)
+    }
+
+    /// What so many runs take on a typical machine.
+    pub fn typical_time_of(&self, runs: usize) -> Duration {
+        Duration::from_millis(self.typical_ms.value().saturating_mul(runs as u64))
+    }
+
+    pub fn runs_in_job_time(&self) -> usize {
+        (JOB_TIME.div_duration_f64(self.wall_time()) as usize).max(1)
     }
 
     /// For an order that had so many runs to make when it was opened.

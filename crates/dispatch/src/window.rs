@@ -30,9 +30,11 @@ const MAX_DECREASE: f64 = 0.75;
 const SMOOTHING: f64 = 1.0 / 16.0;
 /// A worker can claim any time.
 const MAX_JOB_TIME: Duration = Duration::from_secs(1 << 20);
-/// A window that grows without word from the shelves doubles no more often than this. So the jobs of
-/// one step are running, and show how busy their machines are, before the next.
-const STEP_PERIOD: Duration = Duration::from_secs(3);
+/// Shorter jobs than this can wait for slow start. No window doubles more often for lack of word from the shelves.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// For longer jobs, the window doubles so often up to the first round. So the jobs of one step are running, and
+/// show how busy their machines are, before the next.
+const STEP_PERIOD: Duration = Duration::from_millis(400);
 
 pub(super) struct Window {
     pub shelves: usize,
@@ -86,14 +88,17 @@ impl Window {
         self.size = self.size.max(in_flight);
     }
 
-    /// Tells it what a new order's jobs will be like. That counts only if no others are being stored.
+    /// Tells it what a new order's jobs will be like. That counts only if no others are being stored, or the
+    /// shelves take those with ease.
     pub fn expect(&mut self, simulation: Duration, bytes: f64, now: Instant) {
+        let Self { shelves, size, .. } = *self;
         if self.base_lateness.is_infinite() || self.is_overdue(now) {
-            let Self { shelves, size, .. } = *self;
+            *self = Self { shelves, size, job_time: simulation, ..Self::new(now) };
+        }
+        if simulation > PATIENCE && self.lateness < SLOW_START_LATENESS {
             let bytes_per_s = INITIAL_BYTES_PER_S.max(INITIAL_BYTES_PER_SHELF_S * shelves as f64);
             let jobs_per_s = INITIAL_JOBS_PER_S.min(bytes_per_s / bytes);
-            let first_round = (jobs_per_s * simulation.as_secs_f64()) as u64;
-            *self = Self { shelves, size, job_time: simulation, first_round, ..Self::new(now) };
+            self.first_round = self.first_round.max((jobs_per_s * simulation.as_secs_f64()) as u64);
         }
     }
 
@@ -143,7 +148,7 @@ impl Window {
 
     /// Jobs may take far longer than expected, or their workers may be gone.
     fn is_overdue(&self, now: Instant) -> bool {
-        now - self.last_used > 2 * self.job_time + STEP_PERIOD
+        now - self.last_used > 2 * self.job_time + PATIENCE
     }
 }
 

@@ -37,9 +37,18 @@ impl Certificate {
 
     /// Whether it has expired, or soon will.
     pub fn is_due(&self) -> bool {
+        SystemTime::now() >= self.due()
+    }
+
+    fn due(&self) -> SystemTime {
         let issued = UNIX_EPOCH + Duration::from_millis(self.serial);
-        let life = self.expires.duration_since(issued).unwrap_or_default();
-        self.time_left() <= NOTICE.min(life / 4)
+        self.expires - NOTICE.min(self.expires.duration_since(issued).unwrap_or_default() / 4)
+    }
+
+    pub fn for_status(&self) -> tidelock_dispatch::Certificate {
+        let [due_s, expires_s] = [self.due(), self.expires]
+            .map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
+        tidelock_dispatch::Certificate { name: self.member.name.clone(), due_s, expires_s }
     }
 
     /// Fails with a message for its holder if it has expired.
@@ -48,7 +57,7 @@ impl Certificate {
     }
 
     /// Warns from when it is due, for as long as this is awaited.
-    pub async fn keep_warning(&self) -> Infallible {
+    pub(crate) async fn keep_warning(&self) -> Infallible {
         loop {
             self.warn_if_due();
             tokio::time::sleep((self.time_left() / 8).clamp(MIN_PAUSE, WARNING_INTERVAL)).await;

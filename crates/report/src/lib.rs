@@ -9,5 +9,6 @@ mod run;
 mod sweep;
 pub mod triage;
 
+pub use page::STYLE;
 pub use run::run_report;
 pub use sweep::{Seed, SeedOutcome, Tested, sweep_report};

@@ -46,6 +46,12 @@ pub struct Terms {
     pub memory_bytes: u64,
     /// How many runs make a job, if the submitter knows better than the dispatcher.
     pub job_runs: Option<usize>,
+    /// A free worker goes to an order of the highest priority that it can serve.
+    #[serde(default)]
+    pub priority: i32,
+    /// Whether the keepers withdraw it once its submitter has been silent for a few leases.
+    #[serde(default)]
+    pub ends_with_submitter: bool,
 }
 
 /// The Tidelock that must make a sweep's runs.

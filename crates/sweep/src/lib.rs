@@ -51,7 +51,7 @@ pub use proposal::Proposal;
 pub use repair::repair;
 pub use runner::{Runner, Setup};
 pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
-pub use submitter::{Guide, Inquiry, Settled, Submitter, Workers};
+pub use submitter::{Guide, Inquiry, Placement, Settled, Submitter, Workers};
 pub use tidelock_dispatch::backpressure::{Activity, Bottleneck};
 pub use tidelock_engine::machine::cpu_of_family;
 pub use tidelock_runner::PackMode;
@@ -63,7 +63,7 @@ pub use tidelock_store::{
     RunName, RunResult, Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build,
     receipts_folder,
 };
-pub use worker::{Executor, Line, Worker};
+pub use worker::{Executor, Line, Stay, Worker};
 pub use workplace::Workplace;
 
 /// Gives a worker's metrics their help, and shows those that are still zero.

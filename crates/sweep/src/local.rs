@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use crate::admission::JobSlot;
 use crate::dispatch::{Allowed, Answer, Assignment, Call, Desk, Report};
 use crate::feed::Feed;
-use crate::worker::{Executor, Line, Worker};
+use crate::worker::{Executor, Line, Stay, Worker};
 use crate::{Error, Result, Runner};
 
 pub(crate) struct Local {
@@ -27,7 +27,7 @@ impl Local {
         let worker = Worker::new(workplace, profile, self.clone(), self.clone());
         tokio::select! {
             never = self.desk.run() => match never {},
-            served = worker.serve(std::future::pending()) => served.expect_err("nothing stops it"),
+            served = worker.serve(Stay::default(), futures_util::stream::pending()) => served.expect_err("nothing stops it"),
         }
     }
 }

@@ -4,22 +4,24 @@
 //! for renewal. Whenever the worker's own state changes, it makes a new call in place of that one.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
+use futures_util::{FutureExt, Stream, StreamExt};
 use metrics::gauge;
 use tidelock_engine::machine::has_idle_processor;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use crate::admission::{CpuMeter, JobSlot};
 use crate::dispatch::{Answer, Assignment, Call, JobId, Profile, Report, Wish};
 use crate::runner::Done;
-use crate::{Activity, Result, Runner, Workplace};
+use crate::{Activity, Error, Result, Runner, Workplace};
 
 /// A worker that is told to stop tries this long to hand its jobs back. After that, their leases end.
 const LEAVING_TIME: Duration = Duration::from_secs(5);
@@ -42,6 +44,15 @@ pub trait Executor: Send + Sync + 'static {
     async fn acquit(&self, assignment: &Assignment);
 }
 
+/// When a worker leaves.
+#[derive(Clone, Copy, Default)]
+pub struct Stay {
+    /// For how long after a notice it goes on with the jobs that it has.
+    pub drain: Duration,
+    /// After how long without a job it leaves unasked.
+    pub idle: Option<Duration>,
+}
+
 pub struct Worker {
     workplace: Arc<Workplace>,
     profile: Profile,
@@ -54,6 +65,9 @@ pub struct Worker {
     held: BTreeMap<JobId, Held>,
     /// They are repeated until a call with them has been answered.
     ended: Vec<Report>,
+    is_draining: bool,
+    /// When it last had a job that it could do.
+    last_useful: Instant,
 }
 
 struct Held {
@@ -73,30 +87,68 @@ impl Worker {
         executor: Arc<dyn Executor>,
     ) -> Self {
         let (tasks, held, ended) = Default::default();
-        Self { workplace, profile, line, executor, sequence: 0, slot: None, tasks, held, ended }
+        Self {
+            workplace,
+            profile,
+            line,
+            executor,
+            sequence: 0,
+            slot: None,
+            tasks,
+            held,
+            ended,
+            is_draining: false,
+            last_useful: Instant::now(),
+        }
     }
 
-    /// Works until it can't go on, or until `stop`, at which it hands its jobs back.
-    pub async fn serve(mut self, stop: impl Future<Output = ()>) -> Result<()> {
-        tokio::select! {
-            failed = self.work() => return failed,
-            () = stop => {}
+    /// Works until it can't go on, or its `stay` is over. It drains from the first of the `notices` on, and at the
+    /// second it waits no longer. It then hands back the jobs that it still has.
+    pub async fn serve(mut self, stay: Stay, notices: impl Stream<Item = ()>) -> Result<()> {
+        let mut notices = pin!(notices);
+        let was_idle = tokio::select! {
+            worked = self.work(stay.idle) => worked.map(|()| true)?,
+            _ = notices.next() => false,
+        };
+        if was_idle {
+            info!("leaving, for lack of jobs");
+        } else if !stay.drain.is_zero() {
+            info!(jobs = self.held.len(), "draining");
+            (self.is_draining, self.slot) = (true, None);
+            tokio::select! {
+                drained = self.work(Some(Duration::ZERO)) => drained?,
+                () = sleep(stay.drain) => {}
+                _ = notices.next() => {}
+            }
         }
         self.tasks.shutdown().await;
         if timeout(LEAVING_TIME, self.leave()).await.is_err() {
+            if was_idle {
+                let cause = io::Error::other("no keeper answers");
+                return Err(Error::Machine { action: "get a job".into(), cause });
+            }
             warn!("no keeper has answered, so any jobs come free only when their leases end");
         }
         Ok(())
     }
 
-    async fn work(&mut self) -> Result<()> {
+    /// Returns once it has had no job for `max_idle`.
+    async fn work(&mut self, max_idle: Option<Duration>) -> Result<()> {
         // A call that has been replaced is left to end by itself, which keeps its connection.
         let mut replaced = JoinSet::new();
         let room = self.workplace.room.clone();
         loop {
-            self.slot = self.slot.take().or_else(|| room.reserve().now_or_never());
+            let max_idle = max_idle.filter(|_| self.held.is_empty());
+            let patience = max_idle.map(|time| time.saturating_sub(self.last_useful.elapsed()));
+            if patience.is_some_and(|time| time.is_zero()) {
+                return Ok(());
+            }
+            if !self.is_draining {
+                self.slot = self.slot.take().or_else(|| room.reserve().now_or_never());
+            }
             let free_bytes = room.free_bytes();
             let wish = self.slot.as_ref().map(|_| Wish::Job { free_bytes });
+            let wish = wish.or(self.is_draining.then_some(Wish::Drain));
             let (mut call, began) = (self.call(wish.unwrap_or(Wish::Nothing)), Instant::now());
             tokio::select! {
                 biased;
@@ -109,7 +161,8 @@ impl Worker {
                     Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
                     Err(_overtaken) => {}
                 },
-                slot = room.reserve(), if self.slot.is_none() => self.slot = Some(slot),
+                slot = room.reserve(), if self.slot.is_none() && !self.is_draining => self.slot = Some(slot),
+                () = sleep(patience.unwrap_or_default()), if patience.is_some() => {}
                 () = room.frees_more_than(free_bytes), if self.slot.is_some() => {}
             }
             replaced.abort_all();
@@ -158,6 +211,7 @@ impl Worker {
                 "another worker finished first, or the job is called off"
             );
             task.abort();
+            self.last_useful = Instant::now();
             if assignment.job.is_trial() {
                 let executor = self.executor.clone();
                 tokio::spawn(async move { executor.acquit(&assignment).await });
@@ -181,6 +235,9 @@ impl Worker {
 
     fn end(&mut self, report: Report) {
         self.held.remove(&report.job);
+        if report.obstacle.is_none() {
+            self.last_useful = Instant::now();
+        }
         self.ended.push(report);
     }
 

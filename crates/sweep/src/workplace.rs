@@ -98,6 +98,7 @@ impl Workplace {
             jobs: self.room.parallelism.jobs,
             memory_bytes,
             allowed,
+            certificate: None,
         }
     }
 }

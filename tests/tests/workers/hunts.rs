@@ -105,3 +105,21 @@ fn a_fleets_stores_are_compared_and_searched_by_their_names() {
         .expect(0)
         .says("found in 2 of 2 failed runs");
 }
+
+#[test]
+fn a_hunt_from_a_small_machine_has_every_idle_worker_busy_before_a_second_run_ends() {
+    let rig = Rig::start();
+    rig.fleet.bench.write("gate", "");
+    fs::create_dir(rig.fleet.bench.path(".tidelock-begun")).unwrap();
+    let hook = format!("touch $BENCH/.tidelock-begun/$TIDELOCK_SEED; {HOLD}");
+    let worker = |name: &str| {
+        let words = worker_command(name).replace("--jobs 1", "--jobs 3 --allow-checkers");
+        rig.spawn_as(name, &words, &hook)
+    };
+    let _workers = ["one", "two", "three", "four"].map(worker);
+    eventually("all have called", || rig.fleet.status().stdout.contains("4 workers"));
+    let _hunt = rig.submit("hunt", "hunt s.yaml --store store --jobs 1 --core-time 9h");
+    // Racers of the held jobs could fill the slots too, but with the same seeds.
+    let begun = || fs::read_dir(rig.fleet.bench.path(".tidelock-begun")).unwrap().count();
+    eventually("every slot has a seed of its own", || begun() == 12);
+}

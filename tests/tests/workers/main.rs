@@ -4,10 +4,12 @@ mod blame;
 mod certificates;
 mod drawn_names;
 mod hunts;
+mod leaving;
 mod recovery;
 mod rig;
 mod rollbacks;
 mod stale;
+mod status;
 mod team;
 
 use std::fs;

@@ -77,7 +77,7 @@ pub struct Sweep {
     // the seeds. Turn it on for a long sweep that you will attach to later. Gain not measured. See
     // journal/jobs.md.
     /// Order the seeds from the fleet, and leave
-    #[arg(long, requires = "fleet", conflicts_with_all = ["stop_at_first_failure", "junit", "known"])]
+    #[arg(long, requires = "fleet", conflicts_with_all = ["stop_at_first_failure", "junit", "known", "end_with_submitter"])]
     detach: bool,
     /// Call off what detached sweeps have ordered for this store. Its results stay
     #[arg(long, requires = "fleet", conflicts_with_all = ["scenario", "seeds", "detach", "retry", "verify", "junit", "known"])]

@@ -1,10 +1,11 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tidelock_dispatch::Allowed;
 use tidelock_fleet::{Client, Plan, Role, jobs};
 use tidelock_inputs::Hash;
-use tidelock_sweep::{WorkerId, Workplace};
+use tidelock_sweep::{Stay, WorkerId, Workplace};
 use tracing::info;
 
 use super::fleet::{bad_input, log_json, shelves_of};
@@ -18,8 +19,9 @@ use crate::sweeping::{WorkerOptions, block_on, default_cache, signals};
 It needs no other file, and may join or leave at any time. It logs JSON lines to stderr. On SIGTERM
 it hands its jobs back.
 
-Example:
-  tidelock worker --fleet worker.json --metrics 0.0.0.0:9464")]
+Examples:
+  tidelock worker --fleet worker.json --metrics 0.0.0.0:9464
+  tidelock worker --fleet worker.json --drain 100s --exit-when-idle 5min")]
 pub struct Worker {
     /// The worker.json that `fleet plan` wrote, or the owner's fleet.json
     #[arg(long, value_name = "FLEET.json")]
@@ -36,6 +38,13 @@ pub struct Worker {
     /// Run whatever binary a submitter calls its Tidelock, with your rights
     #[arg(long)]
     allow_any_build: bool,
+    /// On SIGTERM or Ctrl-C, take no new job, and go on for up to this long with those under way. A second
+    /// signal ends that
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    drain: Option<Duration>,
+    /// Exit with 0 after so long without a job, or with 4 if no keeper answers then
+    #[arg(long, value_name = "TIME", value_parser = idle_time)]
+    exit_when_idle: Option<Duration>,
     /// A folder for programs, and for runs until they are stored [default: ~/.cache/tidelock]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
@@ -48,6 +57,11 @@ pub struct Worker {
     /// must never change
     #[arg(long, hide = true, value_name = "ID:NAME", value_parser = identity)]
     deputy_of: Option<(WorkerId, String)>,
+}
+
+fn idle_time(text: &str) -> std::result::Result<Duration, &'static str> {
+    let time = humantime::parse_duration(text).ok();
+    time.filter(|time| time.as_secs() > 0).ok_or("write a time of 1s or more, such as 5min")
 }
 
 fn identity(text: &str) -> std::result::Result<(WorkerId, String), &'static str> {
@@ -70,15 +84,12 @@ impl Worker {
         if self.deputy_of.is_some() {
             return Ok(jobs::serve_as_deputy(client, shelves, self.options()?).await?);
         }
-        let stop = signals()?;
+        let notices = signals()?;
         if let Some(address) = self.metrics {
             serve_metrics(address).await?;
         }
-        let certificate = plan.credentials.read_certificate().map_err(bad_input)?;
-        tokio::select! {
-            served = jobs::serve(client, shelves, self.options()?, stop) => served?,
-            never = certificate.keep_warning() => match never {},
-        }
+        let stay = Stay { drain: self.drain.unwrap_or_default(), idle: self.exit_when_idle };
+        jobs::serve(client, shelves, self.options()?, stay, notices).await?;
         info!("stopped");
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Serves metrics over HTTP. Anybody may connect, so connections are few and short: they
+//! Serves metrics, or the page of a fleet, over HTTP. Anybody may connect, so connections are few and short: they
 //! must never take the descriptors that a worker needs for its runs.
 
 use std::collections::VecDeque;
@@ -27,13 +27,30 @@ fn refusal(address: SocketAddr, cause: impl std::fmt::Display) -> Error {
     Error::new(Exit::BadInput, format_args!("can't serve metrics at {address}: {cause}"))
 }
 
-/// From now on, answers each request at `address` with what `page` returns.
-pub async fn serve_page(
+/// What matters of a request.
+pub struct Request {
+    pub method: String,
+    pub path: String,
+    pub host: String,
+}
+
+pub struct Response {
+    /// Such as `200 OK`.
+    pub status: &'static str,
+    pub content_type: &'static str,
+    pub body: String,
+}
+
+/// From now on, answers each request at `address` with the metrics that `page` returns, but for `/health`.
+pub async fn serve_text(
     address: SocketAddr,
     page: impl Fn() -> String + Clone + Send + 'static,
 ) -> Result<()> {
     let listener = TcpListener::bind(address).await.map_err(|error| refusal(address, error))?;
-    tokio::spawn(accept(listener, page));
+    tokio::spawn(accept(listener, move |request: Request| {
+        let body = if request.path == "/health" { "OK".into() } else { page() };
+        Response { status: "200 OK", content_type: "text/plain; version=0.0.4", body }
+    }));
     Ok(())
 }
 
@@ -44,7 +61,7 @@ pub async fn serve_metrics(address: SocketAddr) -> Result<()> {
     let metrics = metrics.map_err(|error| refusal(address, error))?;
     tidelock_sweep::describe_metrics();
     let same_metrics = metrics.clone();
-    serve_page(address, move || same_metrics.render()).await?;
+    serve_text(address, move || same_metrics.render()).await?;
     tokio::spawn(async move {
         loop {
             sleep(UPKEEP_PERIOD).await;
@@ -54,7 +71,10 @@ pub async fn serve_metrics(address: SocketAddr) -> Result<()> {
     Ok(())
 }
 
-async fn accept(listener: TcpListener, page: impl Fn() -> String + Clone + Send + 'static) {
+pub async fn accept(
+    listener: TcpListener,
+    page: impl Fn(Request) -> Response + Clone + Send + 'static,
+) {
     let mut connections = VecDeque::<JoinHandle<_>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -73,15 +93,20 @@ async fn accept(listener: TcpListener, page: impl Fn() -> String + Clone + Send 
     }
 }
 
-/// Every path gives the metrics, but for `/health`.
-async fn answer(mut stream: TcpStream, page: impl Fn() -> String) -> io::Result<()> {
+async fn answer(mut stream: TcpStream, page: impl Fn(Request) -> Response) -> io::Result<()> {
     let mut lines = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
     let Some(request) = lines.next_line().await? else { return Ok(()) };
-    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-    let is_health = request.split(' ').nth(1) == Some("/health");
-    let body = if is_health { "OK".into() } else { page() };
+    let mut host = String::new();
+    while let Some(header) = lines.next_line().await?.filter(|header| !header.is_empty()) {
+        if let Some(value) = header.to_ascii_lowercase().strip_prefix("host:") {
+            host = value.trim().into();
+        }
+    }
+    let mut words = request.split(' ');
+    let [method, path] = std::array::from_fn(|_| words.next().unwrap_or_default().into());
+    let Response { status, content_type, body } = page(Request { method, path, host });
     let response = format!(
-        "HTTP/1.1 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n\
+        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
          Connection: close\r\n\r\n{body}",
         body.len()
     );

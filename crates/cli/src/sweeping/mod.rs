@@ -12,7 +12,9 @@ pub mod triage;
 use std::future::Future;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::task::Poll;
 
+use futures_util::{Stream, StreamExt, stream};
 use tidelock_sweep::{PackMode, Parallelism};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -79,24 +81,22 @@ pub fn default_cache() -> Result<PathBuf> {
 pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     let _heeding = crate::attendant::heed();
     block_on(async {
-        let signalled = signals()?;
+        let mut signals = signals()?;
         tokio::select! {
             done = task => done.map(Some),
-            () = signalled => Ok(None),
+            _ = signals.next() => Ok(None),
         }
     })
 }
 
-/// Catches Ctrl-C and SIGTERM from now on. The future ends with the first.
-pub fn signals() -> Result<impl Future<Output = ()>> {
+/// Catches Ctrl-C and SIGTERM from now on. The stream has an item for each.
+pub fn signals() -> Result<impl Stream<Item = ()> + Unpin> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
+    Ok(stream::poll_fn(move |context| match interrupt.poll_recv(context) {
+        Poll::Pending => terminate.poll_recv(context),
+        received => received,
+    }))
 }
 
 /// Leaves signals as they are.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidelock_runner::Options;
 use tidelock_scenario::Scenario;
 use tidelock_sweep::{
-    ChildProcess, Choice, Inquiry, Proposal, Runner, Setup, Sweep, Workers, Workplace,
+    ChildProcess, Choice, Inquiry, Placement, Proposal, Runner, Setup, Sweep, Workers, Workplace,
 };
 
 use super::{StoreAddress, WorkerOptions, default_cache};
@@ -26,6 +26,12 @@ pub struct SessionOptions {
     /// Whose share of the fleet to use [default: the name in a user's own plan, or else $USER]
     #[arg(long, value_name = "NAME", requires = "fleet")]
     user: Option<String>,
+    /// Free workers go to the orders with the highest priority, whoever's they are [default: 0]
+    #[arg(long, value_name = "N", requires = "fleet", allow_negative_numbers = true)]
+    priority: Option<i32>,
+    /// Have the fleet drop the order if this command is ended or killed, as when a CI job is cancelled
+    #[arg(long, requires = "fleet")]
+    end_with_submitter: bool,
     #[command(flatten)]
     pub worker: WorkerOptions,
     #[command(flatten)]
@@ -61,7 +67,7 @@ pub struct Session<'a> {
 #[derive(Clone)]
 struct Remote {
     keepers: Arc<dyn Inquiry>,
-    user: String,
+    placement: Placement,
 }
 
 impl SessionOptions {
@@ -132,7 +138,7 @@ impl Session<'_> {
 
     pub async fn workers(&self) -> Result<Workers> {
         Ok(match self.fleet.clone() {
-            Some(Remote { keepers, user }) => Workers::Fleet { keepers, user },
+            Some(Remote { keepers, placement }) => Workers::Fleet { keepers, placement },
             None => Workers::Here(self.runner().await?.into()),
         })
     }
@@ -152,7 +158,8 @@ impl SessionOptions {
         let user = user.unwrap_or("nobody".into());
         plan.member.may_order_for(&user).map_err(bad_input)?;
         let keepers = Arc::new(jobs::Keepers(Client::new(&plan).map_err(bad_input)?));
-        Ok(Remote { keepers, user })
+        let (priority, ends_with_submitter) = (self.priority.unwrap_or(0), self.end_with_submitter);
+        Ok(Remote { keepers, placement: Placement { user, priority, ends_with_submitter } })
     }
 
     #[cfg(not(feature = "fleet"))]

@@ -131,6 +131,10 @@ impl Client {
         })
     }
 
+    pub fn certificate(&self) -> &Certificate {
+        &self.shared.certificate
+    }
+
     /// A call then fails once no keeper has served it for `patience`, and each has been tried.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }

@@ -7,11 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use tidelock_dispatch::{Allowed, Assignment, Obstacle, Report};
+use futures_util::Stream;
+use tidelock_dispatch::{Allowed, Assignment, Obstacle, Profile, Report};
 use tidelock_ledger::{Hash, Ledger, Shelves};
 use tidelock_sweep::{
-    ChildProcess, Error, Executor, JobSlot, PackMode, Result, Runner, Setup, Store, Sweep, Worker,
-    Workplace,
+    ChildProcess, Error, Executor, JobSlot, PackMode, Result, Runner, Setup, Stay, Store, Sweep,
+    Worker, Workplace,
 };
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -59,20 +60,27 @@ struct Known {
     last_used: Instant,
 }
 
-/// Works until it is refused, or until `stop`, at which it hands its jobs back.
+/// Works until it is refused, or leaves as [`Worker::serve`] says.
 pub async fn serve(
     client: Client,
     shelves: Arc<dyn Shelves>,
     options: WorkerOptions,
-    stop: impl Future<Output = ()>,
+    stay: Stay,
+    notices: impl Stream<Item = ()>,
 ) -> Result<()> {
     let workplace = options.workplace.clone();
     // Others' figures don't hold for packed runs.
     let memory_bytes = (!options.pack_mode.is_packed()).then(|| workplace.memory_bytes());
     let profile = workplace.profile(options.allowed.clone(), memory_bytes);
+    let certificate = client.certificate().clone();
+    let profile = Profile { certificate: Some(certificate.for_status()), ..profile };
     info!(version = profile.allowed.version, jobs = profile.jobs, "waiting for a sweep");
     let executor = Arc::new(Generalist::new(client.clone(), shelves, options));
-    Worker::new(workplace, profile, Arc::new(Keepers(client)), executor).serve(stop).await
+    let worker = Worker::new(workplace, profile, Arc::new(Keepers(client)), executor);
+    tokio::select! {
+        served = worker.serve(stay, notices) => served,
+        never = certificate.keep_warning() => match never {},
+    }
 }
 
 impl Generalist {

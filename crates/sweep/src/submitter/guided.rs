@@ -5,17 +5,12 @@
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
-use std::time::Duration;
-
-use tokio::time::Instant;
 
 use super::{Submitter, Workers, awaits_second_run};
 use crate::job::Policy;
 use crate::{History, Result, RunName, Runner, Sweep};
 
-/// How many runs the workers hold at once is measured over at least this long.
-const MEASURING_PERIOD: Duration = Duration::from_secs(1);
-/// Workers' clocks are not to be trusted, so they can't have more runs than this queued.
+/// A worker can claim any number of slots, so no fleet has more runs than this queued.
 const MAX_OUTSTANDING: usize = 50_000;
 
 pub trait Guide {
@@ -29,28 +24,6 @@ pub trait Guide {
 
     /// Further runs, or none if those that are outstanding may be enough.
     fn propose(&mut self, outstanding: usize) -> Vec<RunName>;
-}
-
-/// How many runs the workers hold at once, by Little's law. A run that is chosen early can't learn
-/// from those before it, so the queue is kept no longer than it takes to keep all workers busy.
-struct Occupancy {
-    since: Instant,
-    /// For how long the runs that have finished since then were held, together.
-    held: Duration,
-    runs: usize,
-}
-
-impl Occupancy {
-    fn add(&mut self, history: &History) {
-        let held_ms =
-            history.results().next().map(|it| it.finished_ms.saturating_sub(it.started_ms));
-        let held = Duration::from_millis(held_ms.unwrap_or(0));
-        self.held = self.held.saturating_add(held);
-        if self.since.elapsed() > MEASURING_PERIOD.max(held.min(60 * MEASURING_PERIOD)) {
-            let runs = self.held.div_duration_f64(self.since.elapsed()) as usize;
-            *self = Self { since: Instant::now(), held: Duration::ZERO, runs };
-        }
-    }
 }
 
 impl Submitter {
@@ -87,10 +60,8 @@ impl Submitter {
                 return self.await_copies().await;
             }
         }
-        let occupancy = Occupancy { since: Instant::now(), held: Duration::ZERO, runs: 0 };
-        let (occupancy, is_shared) = (RefCell::new(occupancy), self.crew.is_fleet());
+        let (capacity, is_shared) = (self.capacity.subscribe(), self.crew.is_fleet());
         let watcher = &mut |history: &History| {
-            occupancy.borrow_mut().add(history);
             guide.borrow_mut().learn(history);
             if guide.borrow().is_satisfied() {
                 ControlFlow::Break(())
@@ -100,9 +71,12 @@ impl Submitter {
         };
         let more = &mut |outstanding| {
             let size = guide.borrow().job_size();
-            let wanted = match is_shared {
-                true => occupancy.borrow().runs.max(jobs * size).min(MAX_OUTSTANDING / 2) * 2,
-                false => (jobs + jobs / 2) * size,
+            // A run that is chosen early can't learn from those before it. But a fleet's next jobs must be
+            // queued before the results of the last are here.
+            let wanted = if is_shared {
+                capacity.borrow().max(jobs * size).min(MAX_OUTSTANDING / 2) * 2
+            } else {
+                (jobs + jobs / 2) * size
             };
             if outstanding + size <= wanted {
                 guide.borrow_mut().propose(outstanding)

@@ -23,7 +23,7 @@ use tracing::warn;
 pub use self::guided::Guide;
 use self::guided::More;
 use self::ordering::Crew;
-pub use self::ordering::{Inquiry, Workers};
+pub use self::ordering::{Inquiry, Placement, Workers};
 use crate::choice::ALLOW_FILES;
 use crate::dispatch::{Desk, Scope, Standing};
 use crate::feed::{Feed, News};
@@ -74,6 +74,8 @@ pub struct Submitter {
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
     slow_cpu: watch::Sender<Duration>,
+    /// As [`Standing::capacity`].
+    capacity: watch::Sender<usize>,
     receipt: Receipt,
     /// Why it has given up on the machines, or else why some of its runs were unreachable in the end.
     outage: Option<Error>,
@@ -155,8 +157,8 @@ impl Submitter {
         let ((sender, news), id) = (mpsc::unbounded_channel(), sweep.id);
         let tell_submitter = move |news: News| _ = sender.send(news.runs);
         let (feed, crew): (Arc<Feed>, _) = match workers {
-            Workers::Fleet { keepers, user } => {
-                (Feed::new(follower, fold, tell_submitter).into(), Crew::fleet(keepers, user))
+            Workers::Fleet { keepers, placement } => {
+                (Feed::new(follower, fold, tell_submitter).into(), Crew::fleet(keepers, placement))
             }
             Workers::Here(runner) => {
                 let desk = Arc::new(Desk::new(Scope::Process));
@@ -190,6 +192,7 @@ impl Submitter {
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
             slow_cpu: watch::Sender::default(),
+            capacity: watch::Sender::default(),
             receipt,
             outage: None,
         };
@@ -364,7 +367,7 @@ impl Submitter {
     ) -> Result<()> {
         self.extend(more);
         self.begin(watcher).await?;
-        let (mut check, mut receipt_due) = (self.inquire(), Instant::now());
+        let (mut check, mut receipt_due) = (self.inquire_now(), Instant::now());
         while !self.has_stopped() {
             if self.has_stale_order && !self.is_stopping {
                 self.withdraw(false).await;
@@ -520,7 +523,7 @@ impl Submitter {
     }
 
     async fn check(&mut self) -> Result<Standing> {
-        let standing = self.crew.standing(self.sweep.id, self.order, self.terms(None)).await;
+        let standing = self.inquire_now().await;
         self.heed(standing).await
     }
 }

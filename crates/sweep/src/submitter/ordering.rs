@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidelock_inputs::{Hash, Listing};
 use tidelock_ledger::Body;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -36,8 +37,16 @@ pub enum Workers {
     Here(Box<Runner>),
     Fleet {
         keepers: Arc<dyn Inquiry>,
-        user: String,
+        placement: Placement,
     },
+}
+
+/// An order's place on a fleet. The fields are those of [`Terms`].
+#[derive(Clone, Default)]
+pub struct Placement {
+    pub user: String,
+    pub priority: i32,
+    pub ends_with_submitter: bool,
 }
 
 /// A submitter's way to a fleet's dispatcher.
@@ -53,7 +62,9 @@ pub(super) enum Crew {
 
 pub(super) struct Fleet {
     keepers: Arc<dyn Inquiry>,
-    user: String,
+    placement: Placement,
+    /// Shows the keepers that this submitter lives, even while it makes a run itself.
+    heartbeat: JoinSet<()>,
     /// That of this program, once the ledger has it.
     binary: Option<Hash>,
     /// Since when all answers have said that the order can't be run.
@@ -65,10 +76,11 @@ pub(super) struct Fleet {
 }
 
 impl Crew {
-    pub fn fleet(keepers: Arc<dyn Inquiry>, user: String) -> Self {
+    pub fn fleet(keepers: Arc<dyn Inquiry>, placement: Placement) -> Self {
         Self::Fleet(Fleet {
             keepers,
-            user,
+            placement,
+            heartbeat: JoinSet::new(),
             binary: None,
             hopeless_since: None,
             dispatcher: None,
@@ -92,6 +104,22 @@ impl Crew {
     pub fn tell_inputs(&self, sweep: Hash, inputs: Arc<Listing>) {
         if let Self::Here(local) = self {
             local.desk.tell(|dispatcher, now| dispatcher.learn_inputs(sweep, inputs, now));
+        }
+    }
+
+    /// From now on keeps `order` standing, and no earlier one, if it is to end with its submitter.
+    fn attend(&mut self, order: &Order, sweep: Hash) {
+        if let Self::Fleet(Fleet { keepers, heartbeat, .. }) = self
+            && order.terms.ends_with_submitter
+        {
+            let (keepers, id, terms) = (keepers.clone(), order.id, order.terms.clone());
+            *heartbeat = JoinSet::new();
+            heartbeat.spawn(async move {
+                loop {
+                    sleep(terms.policy.lease / 2).await;
+                    keepers.standing(sweep, id, &terms).await.ok();
+                }
+            });
         }
     }
 
@@ -119,9 +147,9 @@ impl Crew {
 
 impl Submitter {
     pub(super) fn terms(&self, job_runs: Option<usize>) -> Terms {
-        let (user, binary) = match &self.crew {
+        let (Placement { user, priority, ends_with_submitter }, binary) = match &self.crew {
             Crew::Here(_) => Default::default(),
-            Crew::Fleet(fleet) => (fleet.user.clone(), fleet.binary),
+            Crew::Fleet(fleet) => (fleet.placement.clone(), fleet.binary),
         };
         Terms {
             user,
@@ -130,6 +158,8 @@ impl Submitter {
             has_checkers: self.sweep.definition.has_checkers(),
             memory_bytes: self.memory_bytes,
             job_runs,
+            priority,
+            ends_with_submitter,
         }
     }
 
@@ -154,6 +184,7 @@ impl Submitter {
         }
         let (seeds, runs) = if is_wanted { (seeds, runs) } else { Default::default() };
         let order = Order { id: self.order, seeds, runs: Vec::new(), terms: self.terms(None) };
+        self.crew.attend(&order, sweep);
         // A run that a hunt still owes may be one that hangs, and must then hold up no other.
         let additions = self.additions(&runs, self.asked.is_none().then_some(1));
         self.send([order].into_iter().chain(additions).collect()).await
@@ -208,9 +239,13 @@ impl Submitter {
         Ok(())
     }
 
+    pub(super) fn inquire_now(&self) -> BoxFuture<'static, Result<Standing>> {
+        self.crew.standing(self.sweep.id, self.order, self.terms(None))
+    }
+
     /// Asks how the order fares, after a pause.
     pub(super) fn inquire(&self) -> BoxFuture<'static, Result<Standing>> {
-        let standing = self.crew.standing(self.sweep.id, self.order, self.terms(None));
+        let standing = self.inquire_now();
         sleep(CHECK_PERIOD).then(|()| standing).boxed()
     }
 
@@ -224,6 +259,7 @@ impl Submitter {
         fleet.hopeless_since = standing.as_ref().is_some_and(is_hopeless).then_some(since);
         let standing = standing.unwrap_or_default();
         self.slow_cpu.send_replace(standing.slow_cpu);
+        self.capacity.send_replace(standing.capacity);
         if standing.dispatcher.is_some() && standing.dispatcher != fleet.dispatcher {
             let checking =
                 require_no_rollback(&self.sweep, self.order, self.asked.as_ref(), &self.feed);
@@ -264,7 +300,9 @@ impl Submitter {
     /// Withdraws its order, and the others that it has carried out. A sweep that `is_stopped` also
     /// withdraws those of the same user that ask for none but its seeds, as when it had been detached.
     pub async fn withdraw(&self, is_stopped: bool) {
-        let Crew::Fleet(Fleet { user, .. }) = &self.crew else { return };
+        let Crew::Fleet(Fleet { placement: Placement { user, .. }, .. }) = &self.crew else {
+            return;
+        };
         let is_over = |order: &Order| {
             let is_called_off = is_stopped && order.terms.user == *user;
             let is_over = |run: RunName| {

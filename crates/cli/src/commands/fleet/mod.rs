@@ -3,10 +3,12 @@
 mod gauges;
 mod keeper;
 mod mending;
+mod page;
 mod plan;
 mod revoke;
 mod shelf;
 mod status;
+mod work;
 
 use std::fmt::Display;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use indicatif::DecimalBytes;
 use serde::Serialize;
-use tidelock_dispatch::{self as dispatch, Share};
+use tidelock_dispatch as dispatch;
 use tidelock_fleet::audit::{self, Condition, Report, ShelfReport};
 use tidelock_fleet::jobs::Keepers;
 use tidelock_fleet::{Address, Client, Plan, Role, keeper};
-use tidelock_ledger::Ledger;
+use tidelock_ledger::{Body, Fact, Ledger, Topic};
 use tidelock_untrusted::Escaped;
 
 use super::{bad_input, unanswered};
@@ -22,7 +22,7 @@ use crate::sweeping::{until_interrupted, until_signal};
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(6);
 
-/// Print how keepers, shelves and copies are doing. Exits with 1 unless all is whole
+/// Print how keepers, shelves, copies, workers and orders are doing. Exits with 1 unless all is whole
 #[derive(clap::Args)]
 #[command(after_help = "\
 A fleet is whole if every server serves, has room and can write, every keeper has every sweep's inputs,
@@ -39,19 +39,24 @@ pub struct Status {
     /// Serve the status here as Prometheus metrics, until stopped
     #[arg(long, value_name = "ADDRESS:PORT", conflicts_with = "json")]
     metrics: Option<SocketAddr>,
+    /// Serve the status as a live page on this port of 127.0.0.1, until stopped. 0 takes any free port
+    #[arg(long, value_name = "PORT", conflicts_with_all = ["json", "metrics"])]
+    page: Option<u16>,
 }
 
 /// All that is printed.
 #[derive(Default, Serialize)]
 pub struct Overview {
     pub is_whole: bool,
-    keepers: Vec<KeeperLine>,
+    pub keepers: Vec<KeeperLine>,
     /// The keepers that a cluster was founded without, and whose journals have not been merged since.
     skipped_journals: Vec<String>,
     /// The sweeps of which the keepers lack an input.
     incomplete_sweeps: Vec<String>,
     /// The keepers that haven't shown inputs which others have, each with how many.
     short_keepers: BTreeMap<String, usize>,
+    /// The clients whose earlier plans are revoked.
+    revoked: BTreeSet<String>,
     pub audit: Option<Report>,
     pub work: Option<dispatch::Overview>,
     /// Why there is no audit.
@@ -59,11 +64,11 @@ pub struct Overview {
 }
 
 #[derive(Serialize)]
-struct KeeperLine {
-    name: String,
+pub struct KeeperLine {
+    pub name: String,
     address: Address,
     #[serde(flatten)]
-    status: Option<keeper::Status>,
+    pub status: Option<keeper::Status>,
     problem: Option<String>,
 }
 
@@ -75,6 +80,9 @@ impl Status {
         crate::sweeping::log_warnings();
         if let Some(address) = self.metrics {
             return until_signal(super::gauges::serve(&plan, address)).map(|_| Exit::Passed);
+        }
+        if let Some(port) = self.page {
+            return until_signal(super::page::serve(&plan, port)).map(|_| Exit::Passed);
         }
         let overview = until_interrupted(Overview::of(&plan))?;
         match self.json {
@@ -98,8 +106,10 @@ impl Overview {
             Ok((catalog, incomplete_sweeps, short_keepers, report)) => {
                 let skipped = catalog.skipped_journals().map(|journal| journal.keeper.clone());
                 let (skipped_journals, audit) = (skipped.collect(), Some(report));
-                let work = duties.overview().await.ok();
+                let (work, revoked) = tokio::join!(duties.overview(), revoked(&ledger));
+                let work = work.ok();
                 Self {
+                    revoked,
                     skipped_journals,
                     incomplete_sweeps,
                     short_keepers,
@@ -113,6 +123,17 @@ impl Overview {
             }
             Err(error) => return Err(unanswered(error)),
         };
+        overview.ask_keepers(plan, &client).await;
+        Ok(overview)
+    }
+
+    /// Asks again for what costs the fleet little: all but the shelves, the copies and the inputs.
+    pub async fn refresh(&mut self, plan: &Plan, client: &Client) {
+        self.work = Keepers(client.clone().with_patience(Duration::ZERO)).overview().await.ok();
+        self.ask_keepers(plan, client).await;
+    }
+
+    async fn ask_keepers(&mut self, plan: &Plan, client: &Client) {
         let line = |(server, (name, status)): (
             &tidelock_fleet::Server,
             (_, tidelock_ledger::Result<_>),
@@ -120,8 +141,8 @@ impl Overview {
             let problem = status.as_ref().err().map(ToString::to_string);
             KeeperLine { name, address: server.address.clone(), status: status.ok(), problem }
         };
-        overview.keepers = plan.keepers.iter().zip(client.keepers().await).map(line).collect();
-        Ok(Self { is_whole: overview.shows_no_flaw(), ..overview })
+        self.keepers = plan.keepers.iter().zip(client.keepers().await).map(line).collect();
+        self.is_whole = self.shows_no_flaw();
     }
 
     fn shows_no_flaw(&self) -> bool {
@@ -137,6 +158,18 @@ impl Overview {
     pub fn exit(&self) -> Exit {
         if self.is_whole { Exit::Passed } else { Exit::Failed }
     }
+}
+
+/// To read them also leaves receipts for them here. Keepers of an earlier version refuse the topic, and have none.
+async fn revoked(ledger: &Arc<dyn Ledger>) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    let note = |fact: Fact| {
+        if let Body::Revoked(revocation) = fact.body {
+            names.insert(revocation.name);
+        }
+    };
+    ledger.follow(Topic::Revocations).catch_up(note).await.ok();
+    names
 }
 
 impl Display for Overview {
@@ -164,15 +197,12 @@ impl Display for Overview {
             }
             None => writeln!(out, "nothing is known of the shelves, since no keeper is elected")?,
         }
-        if let Some(dispatch::Overview { workers, window, shares }) = &self.work {
-            writeln!(out, "{workers} workers, which may have {window} jobs at a time")?;
-            for Share { user, jobs, queued_runs } in shares {
-                let user = Escaped::field(user);
-                writeln!(
-                    out,
-                    "user   {user} has {jobs} jobs, and about {queued_runs} runs queued"
-                )?;
-            }
+        if !self.revoked.is_empty() {
+            let names = Vec::from_iter(self.revoked.iter().map(String::as_str)).join(", ");
+            writeln!(out, "the earlier plans of {} are revoked", Escaped::field(names))?;
+        }
+        if let Some(work) = &self.work {
+            super::work::write(out, work)?;
         } else if self.audit.is_some() {
             writeln!(out, "nothing is known of the workers, since the dispatcher doesn't answer")?;
         }
@@ -187,11 +217,20 @@ fn write_keeper(
 ) -> fmt::Result {
     let KeeperLine { name, address, status, problem } = line;
     write!(out, "keeper {name:<4} {address:<21} ")?;
-    let Some(keeper::Status { standing, facts, is_full, disk_problem, last_failure, .. }) = status
+    let Some(keeper::Status {
+        standing, facts, is_full, disk_problem, last_failure, version, ..
+    }) = status
     else {
         return writeln!(out, "silent: {}", problem.as_deref().unwrap_or_default());
     };
     write!(out, "{standing}; {facts} facts")?;
+    if version.as_deref() != Some(tidelock_runner::version()) {
+        write!(
+            out,
+            "; Tidelock {}",
+            Escaped::field(version.as_deref().unwrap_or("of an earlier release"))
+        )?;
+    }
     if *is_full {
         write!(out, "; its disk is full")?;
     } else if let Some(problem) = disk_problem {
@@ -280,6 +319,6 @@ fn write_copies(out: &mut fmt::Formatter, report: &Report) -> fmt::Result {
 fn a_fleet_whose_dispatcher_does_not_answer_is_not_whole() {
     let silent = Overview { audit: Some(Report::default()), ..Overview::default() };
     assert!(!silent.shows_no_flaw() && silent.to_string().contains("dispatcher"));
-    let work = Some(dispatch::Overview { workers: 0, window: 0, shares: Vec::new() });
+    let work = Some(dispatch::Overview::default());
     assert!(Overview { work, ..silent }.shows_no_flaw());
 }

@@ -1,6 +1,8 @@
 //! Real offices and workers on a ledger in memory, in virtual time. Only the runs and the shelves are
 //! made up.
 
+mod operating;
+mod pace;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +56,8 @@ struct Fleet {
 struct Model {
     /// Of one run, by its seed and its worker.
     run_time: fn(u64, WorkerId) -> Duration,
+    /// A run takes up to this share more or less.
+    spread: f64,
     /// What the shelves take over each job, one after the other.
     service: Duration,
     /// What they take besides, over any number at once.
@@ -64,6 +68,7 @@ struct Model {
 
 const PLAIN: Model = Model {
     run_time: |_, _| 4 * SECOND,
+    spread: 0.2,
     service: Duration::ZERO,
     latency: Duration::from_millis(10),
     killer: None,
@@ -87,6 +92,8 @@ fn terms(user: &str) -> Terms {
         has_checkers: false,
         memory_bytes: 0,
         job_runs: None,
+        priority: 0,
+        ends_with_submitter: false,
     }
 }
 
@@ -163,7 +170,10 @@ impl Fleet {
         let profile = Profile { machine: machine.into(), processors: 8, ..profile };
         let member = Arc::new(Member { fleet: self.clone(), workplace: workplace.clone() });
         let worker = Worker::new(workplace, profile, member.clone(), member);
-        lock(&self.workers).insert(id, tokio::spawn(worker.serve(std::future::pending())));
+        lock(&self.workers).insert(
+            id,
+            tokio::spawn(worker.serve(Stay::default(), futures_util::stream::pending())),
+        );
     }
 
     fn replace_keeper(&self) {
@@ -250,8 +260,8 @@ impl Executor for Member {
                 lock(&fleet.workers)[&worker].abort();
                 std::future::pending::<()>().await;
             }
-            let took =
-                (fleet.model.run_time)(run.seed, worker).mul_f64(0.8 + 0.4 * fastrand::f64());
+            let took = (fleet.model.run_time)(run.seed, worker)
+                .mul_f64(1.0 + fleet.model.spread * (2.0 * fastrand::f64() - 1.0));
             sleep(took).await;
             results.push(result(
                 run.seed,

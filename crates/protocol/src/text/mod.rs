@@ -43,6 +43,15 @@ pub fn other_readings(line: &[u8]) -> Vec<Vec<u8>> {
     readings
 }
 
+/// Moves `bytes` to a block of their own size, if theirs is much larger. To shrink it in place would leave the
+/// next large buffer no whole block.
+pub fn drop_spare_room(bytes: &mut Vec<u8>) {
+    const SMALL_BYTES: usize = 1 << 10;
+    if bytes.capacity() > bytes.len() + SMALL_BYTES {
+        *bytes = bytes.clone();
+    }
+}
+
 /// Whether `bytes` have a byte order mark, or the high bytes of two letters of one alphabet in a row.
 pub fn has_wide_units(bytes: &[u8]) -> bool {
     bytes.array_windows().any(|window| match *window {

@@ -99,6 +99,11 @@ impl WideLines {
         line
     }
 
+    /// Frees the room that its largest write took.
+    pub fn shrink(&mut self) {
+        super::drop_spare_room(&mut self.raw);
+    }
+
     /// Frees its memory. A line that has been begun loses its beginning.
     pub fn forget(&mut self) {
         *self = Self { dropped_bytes: self.bytes(), ..Self::default() };

@@ -2,7 +2,7 @@
 
 use core::ops::Range;
 
-use tidelock_protocol::text::{finder, last_line_start};
+use tidelock_protocol::text::{drop_spare_room, finder, last_line_start};
 
 use crate::prelude::*;
 
@@ -63,7 +63,7 @@ impl Cutter {
             let offset = self.dropped_bytes + self.line_start;
             self.times.pop_back_if(|(latest, _)| *latest == offset);
             self.times.push_back((offset, now));
-            while self.times.pop_front_if(|(_, at)| *at < since).is_some() {}
+            self.forget_times_before(since);
         }
         while let Some(piece) = bytes.split_off(..self.room().max(1).min(bytes.len()))
             && !piece.is_empty()
@@ -87,12 +87,32 @@ impl Cutter {
 
     fn trim(&mut self, kept_bytes: usize) {
         if self.line_start > 4 * kept_bytes {
-            self.dropped_bytes += self.text.drain(..self.line_start - kept_bytes).len();
-            self.line_start = kept_bytes;
-            while self.times.get(1).is_some_and(|(offset, _)| *offset <= self.dropped_bytes) {
-                self.times.pop_front();
-            }
+            self.keep_only(kept_bytes);
         }
+    }
+
+    /// Drops all but `kept_bytes` of the finished lines.
+    fn keep_only(&mut self, kept_bytes: usize) {
+        self.dropped_bytes += self.text.drain(..self.line_start - kept_bytes).len();
+        self.line_start = kept_bytes;
+        while self.times.get(1).is_some_and(|(offset, _)| *offset <= self.dropped_bytes) {
+            self.times.pop_front();
+        }
+    }
+
+    /// What was written before `since` can no longer be among the last words.
+    pub fn forget_times_before(&mut self, since: Instant) {
+        while self.times.pop_front_if(|(_, at)| *at < since).is_some() {}
+    }
+
+    /// Frees all memory but that of the last words, the unfinished line and its context.
+    pub fn shrink(&mut self) {
+        let kept_bytes = if self.times.is_empty() { CONTEXT_BYTES } else { LAST_WORDS_BYTES };
+        if self.line_start > kept_bytes {
+            self.keep_only(kept_bytes);
+        }
+        drop_spare_room(&mut self.text);
+        self.times.shrink_to_fit();
     }
 
     /// The line that has no newline yet.

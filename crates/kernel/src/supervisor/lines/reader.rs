@@ -74,6 +74,7 @@ pub enum Finding {
 
 pub struct Reader {
     streams: BTreeMap<Source, Flow>,
+    shrunk_at: Instant,
     matcher: Matcher,
     /// The [quotations](Cue::is_quotation) among the cues.
     pub quoted: Vec<Box<[u8]>>,
@@ -91,6 +92,8 @@ struct Flow {
     latest: Writer,
     /// That writer has ended, and the flow is kept only for its last words or its unfinished line.
     is_ended: bool,
+    /// It has been written since the reader last shrank the silent streams.
+    has_news: bool,
     /// How much of the unfinished line was there when another process went on with it.
     seam: usize,
     /// The same for each time that another thread of one process did, and who had written until then.
@@ -163,6 +166,7 @@ impl Reader {
         let quoted = quoted.iter().map(|cue| cue.text.as_bytes().into()).collect();
         Self {
             streams: BTreeMap::new(),
+            shrunk_at: Instant::ZERO,
             matcher: Matcher::new(cues, watches, has_history, read_inputs),
             quoted,
         }
@@ -180,8 +184,12 @@ impl Reader {
         writer: Writer,
         bytes: &[u8],
     ) {
-        if self.streams.len() >= MAX_STREAMS && !self.streams.contains_key(&source) {
+        let is_new = !self.streams.contains_key(&source);
+        if is_new && self.streams.len() >= MAX_STREAMS {
             self.make_room(watches, writer.at);
+        }
+        if is_new || writer.at > self.shrunk_at + LAST_WORDS_SPAN {
+            self.shrink_silent_streams(writer);
         }
         let flow = self.streams.entry(source).or_insert_with(|| Flow::new(source, path, writer));
         flow.change_writer(writer);
@@ -193,6 +201,24 @@ impl Reader {
             done = end.max(done);
         }
         flow.add_narrow(&mut self.matcher, watches, &bytes[done..]);
+    }
+
+    /// A program may write hundreds of files and delete them, and each stream has held up to 250 KiB. A stream
+    /// that has been written since the last call, and lately, is likely to need its room again.
+    fn shrink_silent_streams(&mut self, writer: Writer) {
+        self.shrunk_at = writer.at;
+        for flow in self.streams.values_mut() {
+            if take(&mut flow.has_news) && writer.at <= flow.latest.at + LAST_WORDS_SPAN {
+                continue;
+            }
+            for cutter in [&mut flow.cutter, &mut flow.decoded] {
+                if flow.latest.service == writer.service {
+                    cutter.forget_times_before(writer.second_began);
+                }
+                cutter.shrink();
+            }
+            flow.wide.shrink();
+        }
     }
 
     fn make_room(&mut self, watches: &[LineWatch], now: Instant) {
@@ -279,6 +305,7 @@ impl Flow {
             matches: Matches::default(),
             latest: writer,
             is_ended: false,
+            has_news: false,
             seam: 0,
             pieces: Vec::new(),
         }
@@ -294,7 +321,7 @@ impl Flow {
         {
             self.pieces.push((begun_bytes, self.latest.thread));
         }
-        (self.latest, self.is_ended) = (writer, false);
+        (self.latest, self.is_ended, self.has_news) = (writer, false, true);
     }
 
     /// What a [`Cutter`] needs to know of text that can become last words.

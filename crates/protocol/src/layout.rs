@@ -95,10 +95,13 @@ pub const DECODER_TABLES: Range<u64> = CODE_CACHE - 2 * MIB..CODE_CACHE;
 /// Where a counted process has its translator's memory.
 pub const CODE_CACHE: u64 = 66 << 30;
 
-/// The descriptors with which the shim starts. It writes why it fails to the third.
+/// The descriptors with which the shim starts. The third is a pipe for messages, each of which ends with a NUL:
+/// why the shim fails, and [`LEAVING`].
 pub const RUN_FD: i32 = 0;
 pub const INPUTS_FD: i32 = 1;
 pub const MESSAGES_FD: i32 = 2;
+/// Begins the message of a real process that is about to exit. Its id follows, in decimal.
+pub const LEAVING: &str = "\x01";
 
 /// The exit status of a shim that can't go on because of what its guests did.
 pub const EXIT_GUESTS_FAULT: i32 = 1;

@@ -12,7 +12,7 @@ use linux_raw_sys::general::{
 use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
 use syscalls::{Errno, Sysno};
 use tidelock_protocol::layout::{
-    EXIT_GUESTS_FAULT, EXIT_MACHINES_FAULT, MESSAGES_FD, SHIM, USER_END,
+    EXIT_GUESTS_FAULT, EXIT_MACHINES_FAULT, LEAVING, MESSAGES_FD, SHIM, USER_END,
 };
 use tidelock_protocol::mailbox::Obstacle;
 
@@ -140,7 +140,14 @@ fn exit_saying(status: i32, message: fmt::Arguments<'_>) -> ! {
     exit(status)
 }
 
+/// Tells the engine first, which can then reap the process by its id.
 pub fn exit(code: i32) -> ! {
+    let mut line = Line::<16>::new();
+    // SAFETY: the calls read only the line.
+    unsafe {
+        let _fits = write!(line, "{LEAVING}{}\0", attempt!(getpid).unwrap_or(0));
+        let _found_later = attempt!(write, MESSAGES_FD, line.bytes.as_ptr(), line.length);
+    }
     loop {
         // SAFETY: it touches no memory.
         let _never = unsafe { attempt!(exit_group, code) };

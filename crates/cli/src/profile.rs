@@ -16,7 +16,7 @@ pub fn show(finished: &Finished, profile: &Profile) {
 
 fn show_activities(profile: &Profile, wall: Duration) {
     let of_hosts = |activity| profile.hosts.iter().map(|times| times[activity as usize]).sum();
-    let [traps, faults, blocks] = profile.costs;
+    let [traps, faults, blocks, ..] = profile.costs;
     let translation = format!("translated code ({blocks} blocks)");
     let signals = format!("real signals ({traps} traps, {faults} faults)");
     let on_workers: [(&str, Duration); _] = [

@@ -17,6 +17,7 @@ mod inbound;
 mod interruption;
 pub mod machine;
 pub mod memory;
+mod merging;
 mod meter;
 
 mod packet_log;

@@ -60,7 +60,9 @@ pub fn serve(
         TurnReport::NEEDS_FIRST_STORES => {
             return Err(Change::WatchFirstStores { host: name.into() }.into());
         }
-        TurnReport::NEEDS_DISK => shared.spill_file.serve(name, mailbox)?,
+        TurnReport::NEEDS_DISK => {
+            shared.spill_file.serve(name, mailbox, &shared.control_block().setup)?
+        }
         TurnReport::NEEDS_MOVE => {
             cores::pin_guest(mailbox.report.question as u32, mailbox.command.cpu as usize);
         }

@@ -9,15 +9,17 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rangemap::RangeSet;
 use rustix::fs::{Access, FallocateFlags, access, fallocate, fstat, ftruncate, statfs};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::mailbox::Mailbox;
+use tidelock_protocol::mailbox::{Mailbox, Setup};
+use tidelock_protocol::merging::Twin;
 use tidelock_protocol::parking::Page;
 use tidelock_protocol::spill::{Account, Request, SpilledPage, WINDOWS};
 
+use crate::merging::Twins;
 use crate::parking::{Key, PageStore, StoreIndex};
 use crate::requests::damaged;
 use crate::{Error, Options, machine};
@@ -30,11 +32,17 @@ const MACHINE_SHARE: u64 = 32;
 const TIGHTENING: u64 = 8;
 /// A host that spilled less at a time would do so for each page that it appends to.
 const MIN_SHARE_BYTES: u64 = 64 << 10;
+/// The most that the merge area holds, and how much of the disk it leaves for all else.
+const MERGE_AREA_BYTES: u64 = 16 << 30;
+const DISTURBED_MERGE_AREA_BYTES: u64 = 32 << 20;
+const SPARE_DISK_BYTES: u64 = 2 << 30;
 
 pub struct SpillFile {
     pub folder: PathBuf,
     store: PageStore,
     free_windows: Mutex<RangeSet<u64>>,
+    /// Made for the first host that looks for equal pages. No snapshot keeps it.
+    twins: Mutex<Option<Twins>>,
 }
 
 /// All that the engine knows of a spill file besides its bytes.
@@ -67,6 +75,7 @@ impl SpillFile {
             folder: folder.into(),
             store,
             free_windows: Mutex::new(RangeSet::from([WINDOWS])),
+            twins: Mutex::default(),
         })
     }
 
@@ -104,7 +113,8 @@ impl SpillFile {
     }
 
     /// Answers the request in the mailbox of the host that is called `name`.
-    pub fn serve(&self, name: &str, mailbox: &mut Mailbox) -> Result<(), Error> {
+    pub fn serve(&self, name: &str, mailbox: &mut Mailbox, setup: &Setup) -> Result<(), Error> {
+        let host = mailbox.command.host;
         let given = mailbox.part.contents();
         let words = || Vec::from_iter(given.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
         let mut result = Vec::new();
@@ -130,10 +140,30 @@ impl SpillFile {
                 }
                 _ => return Err(damaged(name)),
             },
+            Request::FindTwins => {
+                let may_grow = machine::free_bytes(self.file()) > SPARE_DISK_BYTES;
+                let twins = self.twins(setup).find(host, &words(), may_grow);
+                result.extend(twins.into_iter().map(Twin::to_word));
+            }
+            Request::FindFile => {
+                let [hash] = words()[..] else { return Err(damaged(name)) };
+                result.push(self.twins(setup).is_common(host, hash).into());
+            }
         }
         let result = Vec::from_iter(result.into_iter().flat_map(u64::to_ne_bytes));
         assert!(mailbox.part.set(&result), "a result is no longer than its request");
         Ok(())
+    }
+
+    fn twins(&self, setup: &Setup) -> MappedMutexGuard<'_, Twins> {
+        let create = || {
+            let bytes =
+                if setup.is_disturbed { DISTURBED_MERGE_AREA_BYTES } else { MERGE_AREA_BYTES };
+            let area = self.open_window(bytes).ok().flatten().map(|start| start..start + bytes);
+            let hosts = setup.processes.count() as usize;
+            Twins::new(hosts, area.unwrap_or_default(), setup.is_disturbed)
+        };
+        MutexGuard::map(self.twins.lock(), |twins| twins.get_or_insert_with(create))
     }
 
     /// Returns `None` for zeros, and for a page whose hash the store knows with other bytes.

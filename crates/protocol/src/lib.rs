@@ -20,6 +20,7 @@ pub mod io_uring;
 pub mod layout;
 pub mod lower;
 pub mod mailbox;
+pub mod merging;
 pub mod notice;
 pub mod order;
 pub mod packet;

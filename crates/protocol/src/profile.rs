@@ -43,11 +43,13 @@ pub enum Cost {
     /// Page faults that the shim was sent: at code that must be translated, and at stores to watched pages.
     Faults,
     TranslatedBlocks,
+    /// Pages that a process has given up for [an equal one](crate::merging) of another host's.
+    MergedPages,
 }
 
 impl Cost {
     /// As in `stats.json`.
-    pub const NAMES: [&str; 3] = ["traps", "faults", "translated_blocks"];
+    pub const NAMES: [&str; 4] = ["traps", "faults", "translated_blocks", "merged_pages"];
 }
 
 /// A count for each [`Cost`]. A run has several, so that its processors seldom share one.

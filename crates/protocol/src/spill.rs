@@ -41,11 +41,16 @@ pub enum Request {
     OpenWindow,
     /// A start and an end.
     CloseWindow,
+    /// The hashes of pages in a row. The result has a [`Twin`](crate::merging::Twin) for each.
+    FindTwins,
+    /// The hash of a sample of a file. The result is nonzero if another host has shown it too.
+    FindFile,
 }
 
 impl Request {
     pub fn from_word(word: u64) -> Option<Self> {
-        let all = [Self::Store, Self::Release, Self::OpenWindow, Self::CloseWindow];
+        use Request::*;
+        let all = [Store, Release, OpenWindow, CloseWindow, FindTwins, FindFile];
         all.into_iter().find(|&request| request as u64 == word)
     }
 }

@@ -8,6 +8,7 @@
 //! - A process that has a code cache flushes it now and then.
 //! - The engine [parks](crate::parking) any pages of any process, at any moment.
 //! - A host whose files grow spills them now and then.
+//! - A host [tidies](crate::tidying) often, and merges pages and spills files that no other host has.
 //! - The runner saves the run at random times, ends its processes, and restores it.
 
 use core::cell::Cell;
@@ -30,6 +31,8 @@ const MIN_GAP_NS: u64 = 30_000;
 /// A gap is that plus up to 2¹⁹ ns, and a cut comes up to 2²⁰ ns after the next event.
 const GAP_BITS: u64 = 19;
 const CUT_BITS: u64 = 20;
+/// A host tidies again after up to 2³² ns.
+const TIDYING_BITS: u64 = 32;
 /// The first flush comes after up to 2¹⁰ entries to the cache.
 const FLUSH_BITS: u64 = 10;
 /// An inspection gets this many steps, and twice as many half as often.
@@ -148,6 +151,11 @@ pub fn first_cut() -> Instant {
 pub fn cut_again(next_event: Instant) {
     let gap_ns = 1 + of_any_magnitude(CUT_BITS, next_event.as_nanos());
     host().cut.set(next_event + Span::from_nanos(gap_ns));
+}
+
+pub fn gap_of_tidying(now: Instant) -> Span {
+    let draws = timer().map_or(0, |timer| timer.draws);
+    Span::from_nanos(of_any_magnitude(TIDYING_BITS, draws ^ now.as_nanos()))
 }
 
 /// The host's files have just grown to `bytes`.

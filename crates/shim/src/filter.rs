@@ -69,6 +69,7 @@ const RULES: &[(Sysno, &[Condition])] = {
         (memfd_create, &[(1, OneOf(&[0]))]),
         (ftruncate, &[STORE]),
         (lseek, &[STORE]),
+        (mincore, &[]),
         (timer_create, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC]))]),
         (timer_settime, &[]),
         (clock_gettime, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CHARGED_CLOCK as u32]))]),

@@ -45,6 +45,10 @@ pub fn set(page: u64, protection: Protection) {
     }
 }
 
+pub fn are_any_set() -> bool {
+    this().guards.count.get() > 0
+}
+
 pub fn lift_all() {
     let Guards { count, pages } = &this().guards;
     for guard in pages[..count.take()].iter().map(Cell::get) {

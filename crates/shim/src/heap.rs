@@ -21,13 +21,18 @@ use tidelock_protocol::parking::HEAP_LIST;
 use crate::linux::{self, real};
 use crate::parking::shared_heap;
 use crate::process::this;
-use crate::{pack, place};
+use crate::{memory_file, pack, place};
 
 /// The heap is made accessible in steps of this size.
 const STEP_BYTES: u64 = 1 << 20;
+/// A gap of this many pages has at least two whole ones.
+const MIN_GAP_PAGES: usize = 4;
 
 struct Header {
     allocator: TalcCell<Growing>,
+    /// How much is allocated, and the most that has been since the heap last gave pages back.
+    used_bytes: Cell<usize>,
+    peak_bytes: Cell<usize>,
     accessible_bytes: Cell<u64>,
     parking: shared_heap::Shared,
 }
@@ -132,8 +137,65 @@ pub unsafe fn create() {
     open(STEP_BYTES);
     let allocator = TalcCell::new(Growing { end: None });
     let (accessible_bytes, parking) = (STEP_BYTES.into(), shared_heap::Shared::new());
+    let (used_bytes, peak_bytes) = Default::default();
     // SAFETY: the range is mapped, and used for nothing else.
-    unsafe { header().write(Header { allocator, accessible_bytes, parking }) };
+    unsafe {
+        header().write(Header { allocator, used_bytes, peak_bytes, accessible_bytes, parking });
+    }
+}
+
+/// Frees the real memory of the free pages, if the heap has lately held over `slack_bytes` more than it does. Not for a pack.
+///
+/// The allocator doesn't list its gaps, so each is allocated whole, and they are all freed at the end.
+pub fn give_back_beyond(slack_bytes: usize) {
+    /// Begins each block that is taken meanwhile.
+    struct Taken {
+        layout: Layout,
+        earlier: Option<NonNull<Taken>>,
+    }
+    const PAGE: usize = PAGE_BYTES as usize;
+    // SAFETY: `create` has written it, and nothing else allocates until this returns.
+    let Header { allocator, used_bytes, peak_bytes, .. } = unsafe { &mut *header() };
+    if peak_bytes.get() - used_bytes.get() <= slack_bytes {
+        return;
+    }
+    peak_bytes.set(used_bytes.get());
+    let (talc, mut latest) = (allocator.get_mut(), None);
+    let of_pages =
+        |count: usize| Layout::array::<[u64; PAGE / 8]>(count).expect("it fits the heap");
+    let most_pages = this().heap_bytes.get() as usize / PAGE;
+    // SAFETY: each block is used only within its layout, and is freed with that.
+    unsafe {
+        while let Some(block) = talc.try_allocate(of_pages(MIN_GAP_PAGES)) {
+            let mut pages = MIN_GAP_PAGES;
+            for more in (0..=most_pages.ilog2()).rev().map(|bit| 1 << bit) {
+                if talc.try_grow_in_place(block.as_ptr(), of_pages(pages), (pages + more) * PAGE) {
+                    pages += more;
+                }
+            }
+            block
+                .cast()
+                .write(Taken { layout: of_pages(pages), earlier: latest.replace(block.cast()) });
+            let start = block.addr().get() - header().addr();
+            let first_page = (start + size_of::<Taken>()).next_multiple_of(PAGE);
+            memory_file::erase(first_page as u64..((start / PAGE + pages) * PAGE) as u64);
+        }
+        while let Some(block) = latest {
+            let Taken { layout, earlier } = block.read();
+            talc.deallocate(block.cast().as_ptr(), layout);
+            latest = earlier;
+        }
+    }
+}
+
+#[inline(always)]
+fn count(freed_bytes: usize, taken_bytes: usize) {
+    // SAFETY: `create` has written them, and they are no part of the allocator.
+    let (used, peak) = unsafe { (&(*header()).used_bytes, &(*header()).peak_bytes) };
+    used.set(used.get() - freed_bytes + taken_bytes);
+    if taken_bytes > 0 {
+        peak.set(peak.get().max(used.get()));
+    }
 }
 
 /// Makes so many `bytes` accessible, for the engine to fill from a snapshot.
@@ -170,16 +232,19 @@ pub fn allocate_for_good(place: Range<u64>, build: fn()) {
 // allocates, and signal handlers that interrupt the shim don't.
 unsafe impl GlobalAlloc for Shared {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(0, layout.size());
         // SAFETY: as above.
         unsafe { (*header()).allocator.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        count(layout.size(), 0);
         // SAFETY: as above.
         unsafe { (*header()).allocator.dealloc(pointer, layout) }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        count(layout.size(), bytes);
         // SAFETY: as above.
         unsafe { (*header()).allocator.realloc(pointer, layout, bytes) }
     }

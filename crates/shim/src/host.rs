@@ -34,6 +34,8 @@ pub struct HostState {
     pub last_space: Cell<Option<&'static Space>>,
     /// Under `--disturb`, an earlier horizon that the host sets for itself.
     pub cut: Cell<Instant>,
+    /// When it next gives back memory. See [`crate::tidying`].
+    pub tidies_at: Cell<Instant>,
     pub spaces: Spaces,
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
@@ -101,6 +103,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         counted_debts: Cell::default(),
         is_over: Cell::new(false),
         cut: Cell::new(disturb::first_cut()),
+        tidies_at: Cell::new(Instant::ZERO),
     }));
     this().host.set(Some(host));
     this().space.set(Some(host.spaces.add(SpaceId::FIRST, mailbox::command().cpu)));
@@ -207,6 +210,7 @@ fn run(mut next: Next) {
                 disturb::cut_again(next_event);
             }
             Next::Pause { next_event } => {
+                crate::tidying::before_pause();
                 mailbox::report_records(kernel().take_record_count());
                 yield_turn(TurnReport::PAUSED, next_event);
                 prefetch::for_turn();

@@ -35,6 +35,7 @@ mod launch;
 mod linux;
 mod mailbox;
 mod memory_file;
+mod merging;
 mod meter;
 mod missed_ticks;
 mod pack;
@@ -48,6 +49,7 @@ mod saved_registers;
 mod snapshot;
 mod space;
 mod stepper;
+mod tidying;
 mod trap;
 mod watchdog;
 

@@ -80,6 +80,17 @@ pub fn wants_spill() -> bool {
     (is_over || disturb::wants_spill(host().file_bytes.get())) && this().spill_file.get().is_some()
 }
 
+pub fn spill_common_files() {
+    fn is_common(sample: &[u8]) -> bool {
+        let mut answer = 0_u64;
+        mailbox::ask_of_disk(Request::FindFile, xxh3_64(sample).as_bytes(), answer.as_mut_bytes());
+        answer != 0
+    }
+    if host().file_bytes.get() > 0 && this().spill_file.get().is_some() {
+        crate::host::kernel().spill_common_files(is_common);
+    }
+}
+
 pub fn spill(pages: &[u8]) -> Vec<Option<SpilledPage>> {
     let words = &mut [[0; 2]; BATCH_PAGES][..pages.len() / PAGE_BYTES as usize];
     mailbox::ask_of_disk(Request::Store, pages, words.as_mut_bytes());

@@ -35,8 +35,13 @@ pub fn before_exit() {
 }
 
 pub fn count(cost: Cost) {
+    count_many(cost, 1);
+}
+
+pub fn count_many(cost: Cost, times: u64) {
     let tallies = &doorbell::control_block().tallies;
-    tallies[mailbox::command().cpu as usize % tallies.len()].0[cost as usize].fetch_add(1, Relaxed);
+    let tally = &tallies[mailbox::command().cpu as usize % tallies.len()];
+    tally.0[cost as usize].fetch_add(times, Relaxed);
 }
 
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {

@@ -112,6 +112,7 @@ impl Identity {
         }
         saved_registers::load_afresh();
         self.space.pid.set(linux::own_pid());
+        self.space.merges_at_ns.take();
         self.space.cpu.set(mailbox::command().cpu);
         watchdog::make_up_for_lost_tick();
     }

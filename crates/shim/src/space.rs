@@ -29,6 +29,8 @@ pub struct Space {
     /// The processor to which that process is confined.
     pub cpu: Cell<u32>,
     pub watchdog: Cell<watchdog::Account>,
+    /// The processor time of that process from which it may next look for [equal pages](crate::merging).
+    pub merges_at_ns: Cell<i64>,
     pub first_stores: RefCell<Option<Box<FirstStores>>>,
 }
 
@@ -70,6 +72,7 @@ impl Spaces {
                 pid,
                 cpu,
                 watchdog,
+                merges_at_ns: Cell::new(0),
                 first_stores: RefCell::default(),
             }))
         });
@@ -77,6 +80,7 @@ impl Spaces {
         space.home.set(None);
         space.cpu.set(cpu);
         space.watchdog.take();
+        space.merges_at_ns.take();
         space.first_stores.take();
         self.live.borrow_mut().insert(id, space);
         space

@@ -45,7 +45,7 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
                     look_before_discard(kernel, &part);
                     kernel.spaces.memory_here().note_discard(&part);
-                    mapping.discard(kernel.platform, part.clone());
+                    kernel.spaces.memory_here().discard(kernel.platform, part.clone(), &mapping);
                 }
                 kernel.spaces.memory_here().watch.iter().for_each(|it| it.forget(part.clone()));
             }

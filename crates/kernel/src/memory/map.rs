@@ -191,6 +191,7 @@ pub fn unmap(kernel: &mut Kernel, pages: Range<u64>) {
         if !part.is_empty() {
             super::residency::look_before_discard(kernel, &part);
             kernel.platform.unmap(part.clone());
+            kernel.spaces.memory_here().merged.forget(part.clone());
             let bereft = code::served_from(kernel.spaces.memory_here(), part.clone());
             kernel.spaces.memory_here().clear(part);
             code::drop_detours_of(kernel, &bereft);

@@ -19,6 +19,7 @@ mod listing;
 mod load;
 mod map;
 mod mapping;
+mod merged;
 mod program;
 mod remap;
 mod residency;

@@ -105,6 +105,7 @@ fn carry(kernel: &mut Kernel, pages: Range<u64>, address: u64, mapping: Mapping)
         }
         _ => {
             unmap(kernel, destination.clone());
+            kernel.spaces.memory_here().merged.follow(&pages, address);
             kernel.platform.move_pages(pages, address);
             kernel.spaces.memory_here().set(destination, moved.clone());
         }

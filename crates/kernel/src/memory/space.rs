@@ -47,6 +47,7 @@ pub struct AddressSpace {
     pub peak_mapped_bytes: u64,
     pub peak_committed_bytes: u64,
     pub residency: Residency,
+    pub(super) merged: super::merged::Merged,
     /// Mappings with no address of their own are placed downwards from here.
     pub(super) ceiling: u64,
     /// Whether its code runs from translations. Then no file is patched.
@@ -110,6 +111,7 @@ impl Default for AddressSpace {
             peak_mapped_bytes: 0,
             peak_committed_bytes: 0,
             residency: Residency::default(),
+            merged: Default::default(),
             ceiling: USER_END,
             is_counted: false,
             heap: 0..0,

@@ -9,6 +9,7 @@
 use alloc::collections::BTreeMap;
 use alloc::rc::Rc;
 use alloc::vec;
+use alloc::vec::Vec;
 use core::cell::RefCell;
 use core::mem::take;
 use core::ops::Range;
@@ -25,6 +26,7 @@ use crate::page::{page_down, page_up};
 use crate::platform::Platform;
 
 const FIRST_WINDOW_BYTES: u64 = 4 << 20;
+const MIN_SAMPLED_BYTES: u64 = 16 << 10;
 
 pub struct Contents {
     platform: &'static dyn Platform,
@@ -40,6 +42,8 @@ pub struct Contents {
     /// These are holes at home, and there are none once it has windows.
     spilled: PageTable,
     was_spilled: bool,
+    /// How often it has been asked for a sample since it was last written.
+    looks: u32,
     /// The place of each window that has been needed, by the offset at which it starts.
     windows: Option<BTreeMap<u64, u64>>,
 }
@@ -65,6 +69,7 @@ impl Contents {
             counted_bytes,
             spilled,
             was_spilled,
+            looks: 0,
             windows,
         }
     }
@@ -131,6 +136,7 @@ impl Contents {
     }
 
     pub fn write(&mut self, offset: u64, from: &[u8]) {
+        self.looks = 0;
         self.will_replace(offset..offset + from.len() as u64);
         self.write_in_place(offset, from);
         self.hold(offset..offset + from.len() as u64);
@@ -221,6 +227,22 @@ impl Contents {
             self.platform.count_file_bytes(bytes as i64 - self.counted_bytes as i64);
             self.counted_bytes = bytes;
         }
+    }
+
+    /// Returns a page from the middle of what is in memory, at the second call since the last write, the fourth, the
+    /// eighth and so on. A small file gives none.
+    pub fn sample_at_rest(&mut self) -> Option<Vec<u8>> {
+        self.looks = self.looks.saturating_add(1);
+        if self.looks == 1
+            || !self.looks.is_power_of_two()
+            || self.counted_bytes < MIN_SAMPLED_BYTES
+        {
+            return None;
+        }
+        let longest = self.held.iter().max_by_key(|run| run.end - run.start)?;
+        let mut page = vec![0; PAGE_BYTES as usize];
+        self.read(page_down(longest.start.midpoint(longest.end)), &mut page);
+        Some(page)
     }
 
     /// Even what can't leave memory is counted only until the next spill, or each write would cause one.

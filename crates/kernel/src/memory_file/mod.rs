@@ -94,6 +94,10 @@ impl MemoryFile {
         })
     }
 
+    pub fn spill_common(&self, is_common: fn(&[u8]) -> bool) {
+        self.spiller.spill_common(is_common);
+    }
+
     pub fn has_stranded(&self) -> bool {
         !self.spiller.stranded.borrow().is_empty()
     }

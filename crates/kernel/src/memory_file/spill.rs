@@ -50,6 +50,22 @@ impl Spiller {
         }
     }
 
+    /// Spills each unmapped file that is at rest, and has a sample that `is_common` among hosts.
+    pub fn spill_common(&self, is_common: fn(&[u8]) -> bool) {
+        self.holders.borrow_mut().retain(|_, holder| {
+            let is_mapped = holder.strong_count() > 1;
+            let extent = holder.upgrade().expect("an extent is forgotten when it is dropped");
+            let contents = &mut extent.contents.borrow_mut();
+            let is_spilled =
+                !is_mapped && contents.sample_at_rest().is_some_and(|page| is_common(&page));
+            if is_spilled {
+                contents.stop_counting();
+                contents.spill();
+            }
+            !is_spilled
+        });
+    }
+
     pub fn forget(&self, extent: &Extent) {
         self.holders.borrow_mut().remove(&extent.id());
     }

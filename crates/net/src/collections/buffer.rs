@@ -45,6 +45,10 @@ impl Pool {
         self.spares().borrow().last().inspect(|chunk| prefetch::lines(chunk.as_ptr(), HEAD_LINES));
     }
 
+    pub fn free_own_spares(&mut self) {
+        self.own = SpareChunks::default();
+    }
+
     fn take(&mut self) -> Chunk {
         self.spares().borrow_mut().pop().unwrap_or_else(|| Box::new([0; CHUNK_BYTES]))
     }

@@ -117,6 +117,11 @@ impl Stack {
         self.pool.shared = spares;
     }
 
+    /// Frees the memory that is kept for buffers to come.
+    pub fn free_spare_chunks(&mut self) {
+        self.pool.free_own_spares();
+    }
+
     pub fn is_resolver(&self, address: core::net::IpAddr) -> bool {
         self.addresses.is_resolver(address)
     }

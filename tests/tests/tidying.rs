@@ -1,0 +1,86 @@
+//! Hosts give back the memory that they no longer use, and keep what is equal once. No guest can tell.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
+use std::process::Stdio;
+
+use tidelock_tests::circumstances::children_of;
+use tidelock_tests::{Bench, counted};
+
+const MIB: u64 = 1 << 20;
+
+fn scenario(hosts: usize, arguments: &str) -> String {
+    format!(
+        "general: {{ stop_time: 1000 h }}
+hosts: {{ node: {{ count: {hosts}, processes: [{{ path: ./twins, args: {arguments} }}] }} }}\n"
+    )
+}
+
+fn merged_pages(bench: &Bench, run: &str) -> u64 {
+    bench.json(&format!("{run}/stats.json"))["merged_pages"].as_u64().unwrap()
+}
+
+/// Returns what the heaps and the files of all hosts take, once those have long been idle.
+fn idle_bytes(hosts: usize, mode: &str) -> u64 {
+    let bench = Bench::with_program("twins");
+    bench.write("it.yaml", scenario(hosts, &format!("{mode} stay")));
+    let mut command =
+        bench.command("run it.yaml --out run --workers 1 --no-pack --follow".split(' '));
+    let mut engine = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(engine.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().ends_with("idle")));
+    let memory_files = children_of(engine.id()).into_iter().filter_map(|guest| {
+        let file = fs::metadata(format!("/proc/{guest}/fd/3")).ok()?;
+        Some((file.ino(), file.blocks() * 512))
+    });
+    let memory_files = BTreeMap::from_iter(memory_files);
+    engine.kill().and_then(|()| engine.wait()).unwrap();
+    assert_eq!(memory_files.len(), hosts);
+    memory_files.values().sum()
+}
+
+#[test]
+fn deleted_files_leave_little_of_their_text() {
+    let bytes = idle_bytes(1, "deletes");
+    assert!(bytes < 4 * MIB, "{bytes}");
+}
+
+/// The bursts take 256 MiB, and a run's heaps may keep 64.
+#[test]
+fn a_heap_gives_back_the_pages_of_a_burst() {
+    let bytes = idle_bytes(16, "burst");
+    assert!(bytes < 68 * MIB, "{bytes}");
+}
+
+#[test]
+fn equal_files_leave_memory_even_with_room_to_spare() {
+    let bytes = idle_bytes(100, "files");
+    assert!(bytes < 40 * MIB, "{bytes}");
+}
+
+/// A pack merges nothing, and so is the reference.
+#[test]
+fn equal_pages_are_kept_once() {
+    let (bench, scenario) = (Bench::with_program("twins"), scenario(100, "pages 24"));
+    bench.run(&scenario, "merged", "--workers 2 --no-pack").expect(0);
+    bench.run(&scenario, "packed", "--workers 1 --pack").expect(0);
+    assert_eq!(bench.digest("merged"), bench.digest("packed"));
+    assert_eq!(merged_pages(&bench, "packed"), 0);
+    assert!(merged_pages(&bench, "merged") >= 95 * 256, "{}", merged_pages(&bench, "merged"));
+}
+
+#[test]
+fn merging_at_random_changes_nothing() {
+    let bench = Bench::with_program("twins");
+    let native = scenario(6, "pages 120 forks");
+    for (index, scenario) in [counted(&scenario(3, "pages 40 forks")), native].iter().enumerate() {
+        let [calm, disturbed] = ["--strict-lockstep", "--disturb"].map(|option| {
+            let run = format!("run{index}{option}");
+            bench.run(scenario, &run, &format!("--workers 2 --no-pack {option}")).expect(0);
+            bench.digest(&run)
+        });
+        assert_eq!(calm, disturbed, "{scenario}");
+    }
+}

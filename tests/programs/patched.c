@@ -34,7 +34,7 @@ static int pass_fences(void) {
     void *page = (void *)((long)keep_rax & -4096);
     mprotect(page, 4096, PROT_READ | PROT_WRITE | PROT_EXEC), mprotect(page, 4096, PROT_READ | PROT_EXEC);
     pthread_create(&thread, 0, idle, 0);
-    long rounds = 35000000;
+    long rounds = 195000000;
     __asm__ volatile("1: .rept 126; nop; .endr; dec %0; jnz 1b" : "+r"(rounds));
     pthread_create(&thread, 0, keep_rax, "other");
     keep_rax("main");

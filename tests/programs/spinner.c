@@ -263,9 +263,9 @@ int main(int count, char **arguments) {
                              "mov %%cs, %%eax; push %%rax; lea 1f(%%rip), %%rax; push %%rax; mov $40, %%ecx; iretq\n"
                              ".p2align 8; 1: .rept 100; pause; .endr; dec %%ecx; jnz 1b" ::: "rax", "rcx");
     }
-    // A little over 2^32 units of work, which a translation gets through quickly.
+    // A little over the limit of 24e9 units of work, which a translation gets through quickly.
     if (!strcmp(way, "over-limit"))
-        for (int turn = 0; turn < 1400000; turn++, *flag = 1) __asm__ volatile(".rept 100; pause; .endr");
+        for (int turn = 0; turn < 7800000; turn++, *flag = 1) __asm__ volatile(".rept 100; pause; .endr");
     if (!strcmp(way, "counting"))
         for (volatile long turns = 0; !*flag; turns++) {}
 

@@ -11,6 +11,7 @@ pub mod imports;
 pub mod journals;
 pub mod loop_disk;
 pub mod markdown;
+mod metering;
 pub mod networks;
 pub mod ourselves;
 mod python;

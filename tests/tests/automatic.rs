@@ -11,8 +11,8 @@ use tidelock_tests::{Bench, alone, binary, counted, edited, execute, native};
 
 const COUNTED: &str = "host is counted from";
 const BEGAN_AGAIN: &str = "the run began again";
-/// `computer.c` does as much as the limit in so many turns.
-const LIMIT_TURNS: u64 = (1 << 32) / 6;
+/// `computer.c` does as much as the limit in so many wide turns.
+const LIMIT_TURNS: u64 = 24_000_000_000 / 128;
 
 fn computer(arguments: &str) -> String {
     alone("./computer", arguments)
@@ -31,20 +31,28 @@ fn on_one_processor(bench: &Bench) -> impl Fn() -> Command {
     }
 }
 
-/// Replays `run` on one processor, which it shares with two loops.
-fn replay_starved(bench: &Bench) {
-    replay_beside_loops(bench, 2);
+/// Returns the arguments of a run of the last scenario that must search for itself, unlike a replay.
+fn search_again(bench: &Bench) -> [&'static str; 4] {
+    std::fs::remove_dir_all(bench.path("again")).ok();
+    bench.forget_metering();
+    ["run", "scenario.yaml", "--out", "again"]
 }
 
-fn replay_beside_loops(bench: &Bench, loops: usize) {
+/// Makes `run` again on one processor, which it shares with two loops.
+fn rerun_starved(bench: &Bench) {
+    rerun_beside_loops(bench, 2);
+}
+
+fn rerun_beside_loops(bench: &Bench, loops: usize) {
     let pinned = on_one_processor(bench);
     // Each loop ends when its pipe is closed.
     let script = "while ! read -t 0; do :; done";
     let hog = || pinned().args(["bash", "-c", script]).stdin(Stdio::piped()).spawn().unwrap();
     let hogs = Vec::from_iter(std::iter::repeat_with(hog).take(loops));
-    let ended = execute(pinned().arg(binary("tidelock")).args(["replay", "run"]));
+    let ended = execute(pinned().arg(binary("tidelock")).args(search_again(bench)));
     hogs.into_iter().for_each(|mut hog| _ = hog.wait());
-    ended.expect(0).says("identical");
+    ended.expect(0);
+    assert_eq!(bench.digest("again"), bench.digest("run"));
 }
 
 fn assert_is_counted_alike(bench: &Bench, scenario: &str) -> String {
@@ -60,14 +68,14 @@ fn assert_is_counted_alike(bench: &Bench, scenario: &str) -> String {
 fn spinner_gives_one_digest(program: &str, arguments: &str) {
     let bench = Bench::with_spinners();
     assert_eq!(assert_is_counted_alike(&bench, &alone(program, arguments)), "done\n");
-    replay_starved(&bench);
+    rerun_starved(&bench);
 }
 
 #[test]
 fn a_spinner_in_c_gives_one_digest_on_a_starved_core_and_on_a_free_one() {
     let bench = Bench::with_program("computer");
-    assert_eq!(assert_is_counted_alike(&bench, &computer("counting")), "done at 50 ms\n");
-    replay_starved(&bench);
+    assert_eq!(assert_is_counted_alike(&bench, &computer("tightly")), "done at 50 ms\n");
+    rerun_starved(&bench);
 }
 
 #[test]
@@ -95,24 +103,26 @@ fn so_does_one_in_go() {
 fn a_job_is_counted_though_it_waits_for_its_core_after_every_tick() {
     let bench = Bench::with_program("quick_job");
     bench.run(&alone("./quick_job", ""), "run", "--workers 1").expect(0).says(COUNTED);
-    [4, 6, 8].into_iter().for_each(|loops| replay_beside_loops(&bench, loops));
+    [4, 6, 8].into_iter().for_each(|loops| rerun_beside_loops(&bench, loops));
 }
 
-/// Linux charges all the ticks to that neighbour. The replays have no room for a timer of their own.
+/// Linux charges all the ticks to that neighbour. The reruns have no room for a timer of their own.
 fn assert_is_counted_beside_a_periodic_neighbour(scenario: &str, options: &str) {
     let bench = Bench::with_program("quick_job");
     bench.compile("programs/periodic_neighbour.c", &[]);
     bench.run(scenario, "run", "--workers 1").expect(0).says(COUNTED);
     let pinned = on_one_processor(&bench);
     let mut neighbour = pinned().arg("./periodic_neighbour").spawn().unwrap();
-    let replays = [(); 4].map(|()| {
-        let mut replay = pinned();
-        replay.args(["prlimit", "--sigpending=0"]).arg(binary("tidelock"));
-        execute(replay.args(["replay", "run"]).args(options.split_whitespace()))
+    let reruns = [(); 4].map(|()| {
+        let mut rerun = pinned();
+        rerun.args(["prlimit", "--sigpending=0"]).arg(binary("tidelock"));
+        execute(rerun.args(search_again(&bench)).args(options.split_whitespace()))
     });
     neighbour.kill().unwrap();
     neighbour.wait().unwrap();
-    replays.into_iter().for_each(|ended| _ = ended.expect(0).says("identical"));
+    for ended in reruns {
+        ended.expect(0).says(&format!("digest {}", bench.digest("run")));
+    }
 }
 
 #[test]
@@ -126,16 +136,18 @@ fn a_job_is_counted_beside_that_neighbour_while_the_engine_is_stopped() {
     for (name, scenario) in [("exits", &alone("./quick_job", "")[..]), ("sleeps", sleeper)] {
         bench.run(scenario, name, "--workers 1").expect(0).says(COUNTED);
         let mut neighbour = pinned().arg("./periodic_neighbour").spawn().unwrap();
-        let mut replay = pinned().arg(binary("tidelock")).args(["replay", name]).spawn().unwrap();
-        while replay.try_wait().unwrap().is_none() {
+        let mut rerun =
+            pinned().arg(binary("tidelock")).args(search_again(&bench)).spawn().unwrap();
+        while rerun.try_wait().unwrap().is_none() {
             for (signal, lasts_ms) in [(Signal::STOP, 600), (Signal::CONT, 20)] {
-                kill_process(Pid::from_child(&replay), signal).unwrap();
+                kill_process(Pid::from_child(&rerun), signal).unwrap();
                 std::thread::sleep(Duration::from_millis(lasts_ms));
             }
         }
         neighbour.kill().unwrap();
         neighbour.wait().unwrap();
-        assert!(replay.wait().unwrap().success(), "{name}");
+        assert!(rerun.wait().unwrap().success(), "{name}");
+        assert_eq!(bench.digest("again"), bench.digest(name), "{name}");
     }
 }
 
@@ -211,9 +223,7 @@ fn a_loop_that_calibrates_itself_ends_soon() {
 #[test]
 fn the_limit_is_exact() {
     let bench = Bench::with_program("computer");
-    for turns in
-        [LIMIT_TURNS / 8, LIMIT_TURNS * 2 / 3, LIMIT_TURNS - 100_000, LIMIT_TURNS + 100_000]
-    {
+    for turns in [LIMIT_TURNS / 8, LIMIT_TURNS * 2 / 3, LIMIT_TURNS - 4_000, LIMIT_TURNS + 4_000] {
         let said = bench.run(&computer(&format!("in-company {turns}")), "run", "").expect(0).stderr;
         assert_eq!(said.contains(COUNTED), turns > LIMIT_TURNS, "{turns}: {said}");
         for options in ["--disturb", "--host host"] {
@@ -226,7 +236,7 @@ fn the_limit_is_exact() {
 #[test]
 fn a_computation_with_nobody_to_wait_for_is_counted_too_unless_it_is_native() {
     let bench = Bench::with_program("computer");
-    let script = format!("/scenario/computer alone {}; true", 3 * LIMIT_TURNS);
+    let script = format!("/scenario/computer wide {}; true", LIMIT_TURNS * 3 / 2);
     let scenario = alone("sh", &format!("-c '{script}'"));
     assert_ne!(assert_is_counted_alike(&bench, &scenario), "done at 0 ms\n");
     let said = bench.run(&native(&scenario), "native", "").expect(0).stderr;
@@ -297,7 +307,7 @@ hosts: { host: { cpu_speed: 100 MHz, processes: [{ path: ./relay, args: parts 10
     bench.run(&edited(scenario, &[("4s", "11s")]), "longer", "").expect(3).says("Unfinished");
     bench.run(&counted(scenario), "counted", "").expect(0);
     // A job that the budget stops too, and whose failure a higher one reaches.
-    let shorter = edited(scenario, &[("parts 1000000", "parts 1000"), ("10s", "2 min")]);
+    let shorter = edited(scenario, &[("parts 1000000", "parts 5000"), ("10s", "2 min")]);
     bench.run(&shorter, "shorter", "").expect(3).says("EndlessComputation");
     bench.run(&edited(&shorter, &[("4s", "2 min")]), "reached", "").expect(1).says("SIGABRT");
 }
@@ -335,6 +345,29 @@ fn hosts_of_one_kind_begin_a_run_again_only_twice() {
     let said =
         Bench::with_program("computer").run(&scenario, "run", "--workers 1").expect(0).stderr;
     assert_eq!((said.matches(BEGAN_AGAIN).count(), said.matches("is counted").count()), (2, 4));
+}
+
+#[test]
+fn neither_a_second_run_nor_a_replay_searches_again() {
+    let bench = Bench::with_program("computer");
+    let scenario = edited(STAGGERED, &[("count: 3", "count: 2")]);
+    bench.run(&scenario, "run", "").expect(0).says(BEGAN_AGAIN);
+    let second = bench.run(&scenario, "second", "").expect(0).stderr;
+    assert!(!second.contains(BEGAN_AGAIN), "{second}");
+    assert_eq!(bench.digest("second"), bench.digest("run"));
+    // As on another machine.
+    bench.forget_metering();
+    let replay = bench.tidelock("replay run").expect(0).says("identical").stderr;
+    assert!(!replay.contains(BEGAN_AGAIN), "{replay}");
+}
+
+/// Each of these has done 2³² units after some tenths of a second.
+#[test]
+fn making_keys_is_no_spin() {
+    let scenario = "general: { stop_time: 10s }
+hosts: { host: { count: 6, processes: [{ path: openssl, args: genrsa 3072 }] } }";
+    let said = Bench::default().run(scenario, "run", "").expect(0).stderr;
+    assert!(!said.contains("is counted"), "{said}");
 }
 
 #[test]

@@ -160,7 +160,7 @@ fn a_processor_with_nohz_full_counts_a_host_from_the_same_point() {
     there.write("job/scripted_job", fs::read(here.path("scripted_job")).unwrap());
     fs::set_permissions(there.path("job/scripted_job"), Permissions::from_mode(0o755)).unwrap();
     // One computation just over the limit, with no call, and then a spinning thread.
-    let scenario = alone("./scripted_job", "h1 k35000000 o");
+    let scenario = alone("./scripted_job", "h1 k195000000 o");
     there.write("job/scenario.yaml", edited(&scenario, &[("10 min", "10s, cpu_budget: 1h")]));
     let run = "run job/scenario.yaml --workers 1 --out";
     there.tidelock(&format!("{run} run")).expect(0).says("is counted from");

@@ -117,6 +117,43 @@ fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
     }
 }
 
+fn replay_with(bench: &Bench, options: &str) -> (serde_json::Value, String) {
+    std::fs::remove_dir_all(bench.path("again")).ok();
+    let replay = format!("replay run --workers 1 --out again {options}");
+    let said = bench.tidelock(&replay).expect(0).says("identical").stderr;
+    (bench.json("again/stats.json"), said)
+}
+
+#[test]
+fn a_replay_packs_what_its_original_could_have_and_runs_no_host_twice() {
+    let bench = Bench::with_program("lodger");
+    let forker = "{ path: sh, args: [-c, 'sleep 0.5; sleep 0.1'] }";
+    let hosts = [("light", 120, &*lodger("file")), ("forker", 5, forker)];
+    bench.run(&scenario(&hosts), "run", "--workers 1 --no-pack").expect(0);
+    for (options, packed, confirmed) in
+        [("", 120, 0), ("--pack", 120, 0), ("--no-pack", 0, 0), ("--strict-lockstep", 0, 0)]
+    {
+        let (stats, said) = replay_with(&bench, options);
+        assert!(!said.contains(RESTART), "{options}: {said}");
+        let counts = ["packed_hosts", "confirmed_hosts"].map(|name| stats[name].as_u64().unwrap());
+        assert_eq!(counts, [packed, confirmed], "{options}");
+    }
+    bench.run(&scenario(&hosts), "packed", "--workers 1 --pack").expect(0);
+    assert_eq!(bench.json("packed/stats.json")["confirmed_hosts"], 120);
+}
+
+#[test]
+fn a_packed_replay_that_differs_is_made_exactly_before_anything_is_reported() {
+    let bench = Bench::with_program("lodger");
+    let hosts = [("a", 120, &*lodger("rest")), ("b", 1, &lodger("poke"))];
+    bench.run(&scenario(&hosts), "run", "--workers 1 --no-pack").expect(1).says("signal 11");
+    for options in ["", "--pack"] {
+        let (stats, said) = replay_with(&bench, options);
+        assert!(said.contains("another digest while it was packed"), "{options}: {said}");
+        assert_eq!(stats["packed_hosts"], stats["confirmed_hosts"]);
+    }
+}
+
 /// Counted, its loop would go on until the stop time.
 #[test]
 fn nor_is_a_neighbour_counted_for_it() {

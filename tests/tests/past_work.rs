@@ -6,7 +6,7 @@ use tidelock_tests::{Bench, alone, counted, edited};
 
 const COUNTED: &str = "is counted from";
 /// So many turns of the step `k` are as much work as the limit.
-const LIMIT_TURNS: u64 = (1 << 32) / 128;
+const LIMIT_TURNS: u64 = 24_000_000_000 / 128;
 
 fn job(steps: &str) -> String {
     format!("{{ path: ./scripted_job, args: {steps} }}")
@@ -168,7 +168,7 @@ fn an_early_end_waits_for_a_computation() {
     for (name, then, faults, status) in
         [("ends", "", "", 0), ("fails", "a", "", 1), ("crashes", "a", crash, 0)]
     {
-        let server = daemon(&format!("k{} {then}", LIMIT_TURNS * 3 / 2));
+        let server = daemon(&format!("k{} {then}", LIMIT_TURNS * 11 / 10));
         let run = edited(&scenario(&server), &[("10s", "1h, stop_after: client")]) + faults;
         bench.run(&run, name, "").expect(status).says(COUNTED);
         let lasted_s = bench.json(&format!("{name}/stats.json"))["simulated_s"].as_f64().unwrap();
@@ -267,10 +267,10 @@ fn a_relay_that_works_between_its_polls_has_a_result() {
 fn a_job_that_polls_between_its_parts_is_waited_for() {
     let bench = Bench::with_program("scripted_job");
     for (name, steps, end, status, words) in [
-        ("signals", "G250 a", "1h, stop_after: client", 1, "SIGABRT"),
-        ("input", "P250 a", "1h, stop_after: client", 1, "SIGABRT"),
-        ("cut", "G250 a", "150ms", 3, "UnfinishedComputation"),
-        ("input-cut", "P250 a", "150ms", 3, "UnfinishedComputation"),
+        ("signals", "G1400 a", "1h, stop_after: client", 1, "SIGABRT"),
+        ("input", "P1400 a", "1h, stop_after: client", 1, "SIGABRT"),
+        ("cut", "G1400 a", "150ms", 3, "UnfinishedComputation"),
+        ("input-cut", "P1400 a", "150ms", 3, "UnfinishedComputation"),
     ] {
         let run = edited(&scenario(&daemon(steps)), &[("10s", end), ("s50000 m", "s50000")]);
         bench.run(&run, name, "").expect(status).says(words);
@@ -286,12 +286,12 @@ fn a_relay_that_counts_its_rounds_passes_only_if_its_host_is_said_to_be_counted(
     bench.run(&counted(&run), "counted", "").expect(0);
 }
 
-/// Until its last part it does what that relay does. Its work takes 800 ms at the default `cpu_speed`.
+/// Until its last part it does what that relay does. Its work takes 4.5 s at the default `cpu_speed`.
 #[test]
 fn a_job_that_polls_for_input_passes_no_run_that_is_too_short_for_its_work() {
     let bench = Bench::with_program("scripted_job");
-    let pasts = [("150ms", 3), ("800ms", 1)].map(|(end, status)| {
-        let run = edited(&scenario(&daemon("P250 a")), &[("10s", end), ("s50000 m", "s50000")]);
+    let pasts = [("150ms", 3), ("4500ms", 1)].map(|(end, status)| {
+        let run = edited(&scenario(&daemon("P1400 a")), &[("10s", end), ("s50000 m", "s50000")]);
         let said = bench.run(&run, end, "").expect(status).says(COUNTED).stderr;
         assert_eq!(said.contains("SIGABRT"), status == 1, "{said}");
         bench.tidelock(&format!("trace syscalls {end} --to 149ms")).expect(0).stdout

@@ -42,6 +42,7 @@ fn start_of(bench: &Bench, out: &str) -> f64 {
 
 fn run(bench: &Bench, scenario: &str, out: &str, options: &str) -> String {
     fs::remove_dir_all(bench.path(out)).ok();
+    bench.forget_metering();
     bench.run(scenario, out, options).expect(0).stderr
 }
 

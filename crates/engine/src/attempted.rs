@@ -17,6 +17,8 @@ pub enum Attempted<T> {
 pub enum Change {
     Unpack(PackFailure),
     Pack(PackLimits),
+    /// A replay has done without the second run of its packed hosts, and has another digest than its original.
+    ConfirmPacks,
     Meter {
         host: String,
         from: Instant,
@@ -66,6 +68,7 @@ impl fmt::Display for Change {
         match self {
             Self::Unpack(failure) => write!(f, "{failure}"),
             Self::Pack(_) => write!(f, "its hosts wake so often that packing them costs less"),
+            Self::ConfirmPacks => write!(f, "it had another digest while it was packed"),
             Self::Meter { host, from } => write!(
                 f,
                 "{host} computed for so long, from {from} on, that its work had to be measured"

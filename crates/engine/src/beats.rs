@@ -12,8 +12,9 @@ use tidelock_protocol::mailbox::Doorbell;
 use crate::shared_memory::SharedMemory;
 use crate::{guests, traps};
 
-/// A stretch that isn't suspected has had under 24 ms up to its last look at the clock, and two periods after it.
-/// No processor reaches the limit in under 71 ms. That leaves 23 ms for Linux to give the waiter its core.
+/// A timed step that isn't suspected has had under 24 ms up to its last look at the clock, and two periods after it.
+/// No processor reaches its limit in under 71 ms. That leaves 23 ms for Linux to give the waiter its core.
+/// A whole stretch leaves more.
 const PERIOD: Duration = Duration::from_millis(12);
 
 /// The real time of all the chains in which a host has had a turn.

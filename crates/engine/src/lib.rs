@@ -37,6 +37,7 @@ mod spool;
 mod traps;
 mod worker;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -115,7 +116,8 @@ pub struct Packing<'a> {
     pub limits: &'a PackLimits,
     /// Whether an error is to be [`PackFailure::NoResult`], if the machine has room for real processes.
     pub doubts_errors: bool,
-    /// Whether the packed hosts are run again in real processes. Without that, the run is no result.
+    /// Whether the packed hosts are run again in real processes. Without that, the run is a result only if
+    /// its digest is that of an exact one.
     pub is_confirmed: bool,
     /// If more hosts than this need real processes, the run is [`Error::NeedsProcesses`].
     pub max_unpacked_hosts: u64,
@@ -167,9 +169,13 @@ pub struct Summary {
     pub caveats: Vec<Caveat>,
     pub wakeups: u64,
     pub packed_hosts: usize,
+    /// Whether those were run again in real processes.
+    pub is_confirmed: bool,
     pub snapshots: SnapshotReport,
     /// If the run has weighed packing, and that would have cost less: what could not have been packed.
     pub better_packed: Option<PackLimits>,
+    /// With [many hosts](MANY_HOSTS): the kinds that have met an obstacle to packing.
+    pub unpackable: Option<BTreeSet<HostKind>>,
     pub guests_cpu: Duration,
     /// The part of that before their first turns and after their last, in a profiled run.
     pub life_cycle_cpu: Duration,
@@ -394,9 +400,12 @@ fn attempt(
     let better_packed = (weighs_packing && is_dense)
         .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
         .flatten();
+    let unpackable = (world.host_count() >= MANY_HOSTS)
+        .then(|| unpackable.iter().map(|&host| kind_of(world, host)).collect());
     let packed_hosts = placement.packed_hosts();
     let caveats = shared.control_block().caveats().collect();
     drop((shared, cores));
+    let is_confirmed = transcripts.is_some() && !is_interrupted;
     if let Some(transcripts) = transcripts.filter(|_| !is_interrupted) {
         // Nothing is parked while hosts are confirmed.
         let workers = if was_short_of_memory { 1 } else { options.workers };
@@ -411,8 +420,10 @@ fn attempt(
         caveats,
         wakeups,
         packed_hosts,
+        is_confirmed,
         snapshots: snapshots.map(RunSnapshots::report).unwrap_or_default(),
         better_packed,
+        unpackable,
         guests_cpu,
         life_cycle_cpu,
         inputs_cpu,

@@ -67,6 +67,10 @@ impl fmt::Display for PackFailure {
 }
 
 impl PackLimits {
+    pub fn exclude(&mut self, kinds: BTreeSet<HostKind>) {
+        self.unpackable.extend(kinds);
+    }
+
     /// Afterwards the same failure can't happen again.
     pub fn learn(&mut self, failure: &PackFailure) {
         match failure {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Instant;
+use crate::{Instant, Span};
 
 /// Whether a process runs from translations whose work takes virtual time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,13 @@ pub enum Changes {
 
 /// No processor does more of the work that a native guest's translations count: 12 units in a cycle, at 5 GHz.
 pub const MAX_WORK_A_NANOSECOND: u64 = 60;
+/// A host with `execution: auto` is counted once a process has done this much of that work within one
+/// [`WORK_PERIOD`], without moving new data. That is 2.5 s of making an RSA key. See journal/work-limit.md.
+pub const WORK_LIMIT: u64 = 24_000_000_000;
+/// A host that stays just below the limit is 10 to 20 times slower than real time.
+pub const WORK_PERIOD: Span = Span::from_millis(500);
+/// A process is metered once it may have done this much of the [`WORK_LIMIT`], which is after 320 ms of real time.
+pub const SUSPICIOUS_WORK: u64 = 19_200_000_000;
 /// The named error that a host records at the end of the run, if one of its threads is still computing.
 pub const UNFINISHED_COMPUTATION: &str = "UnfinishedComputation";
 
@@ -95,8 +102,13 @@ pub enum Metering {
 pub struct Onset {
     pub at: Instant,
     pub thread: u32,
-    /// What the host's threads had done since its clock came to that time.
+    /// What that thread's process had done since the clock came to that time.
     pub work: u64,
+}
+
+/// Returns the start of the `period` that has `time`, if the first began at time zero.
+pub fn start_of_period(time: Instant, period: Span) -> Instant {
+    Instant::ZERO + period * (time.as_nanos() / period.as_nanos())
 }
 
 /// A page that the guest may execute.

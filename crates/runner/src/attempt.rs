@@ -19,13 +19,14 @@ use crate::checks::catalog;
 use crate::checks::unread::make_whole;
 use crate::controls::{Control, SoundDisk};
 use crate::costs::{Stopwatch, costs_of, stats_of};
+use crate::memo_file::MemoFile;
 use crate::packing::Packer;
 use crate::plan::Plan;
 use crate::simulator::{Simulated, Simulator};
 use crate::snapshots::Planner;
 use crate::{
-    Interruption, Options, Profile, Result, Snapshots, WarmState, check_processor, checks, excerpt,
-    files, interruption, metering, moments, recipe, strikes, verdict, version,
+    Interruption, Options, Original, Profile, Result, Snapshots, WarmState, check_processor,
+    checks, excerpt, files, interruption, metering, moments, recipe, strikes, verdict, version,
 };
 
 /// A scenario that is ready to run: every draw is made, and every program found.
@@ -41,6 +42,7 @@ pub struct Attempt<'a> {
     on_guests_gone: Option<&'a dyn Fn()>,
     snapshots: Option<Snapshots>,
     interruption: Option<Interruption<'a>>,
+    original: Option<&'a Original>,
     pub(crate) part: excerpt::Part<'a>,
 }
 
@@ -90,6 +92,7 @@ impl<'a> Attempt<'a> {
             on_guests_gone: None,
             snapshots: None,
             interruption: None,
+            original: None,
             part: excerpt::Part::default(),
         })
     }
@@ -113,6 +116,11 @@ impl<'a> Attempt<'a> {
     /// Has an interrupted run leave what it has simulated. It still ends with an error.
     pub fn kept_after(self, interruption: Interruption<'a>) -> Self {
         Self { interruption: Some(interruption), ..self }
+    }
+
+    /// Spares the run the searches that its `original` has made.
+    pub fn replaying(self, original: &'a Original) -> Self {
+        Self { original: Some(original), ..self }
     }
 
     pub fn resolved(&self) -> &Resolved {
@@ -195,10 +203,19 @@ impl<'a> Attempt<'a> {
         let mut for_engine = options.for_engine(self.scenario, hosts);
         let recall = || Packer::recall(self.scenario, &self.looked_at, hosts, options);
         let mut packer = (options.pack_mode.is_packed() || for_engine.weighs_packing).then(recall);
+        // A disturbed run is a test, of the searches and of confirmation too.
+        let original = self.original.filter(|_| !options.is_disturbed);
+        if let (Some(packer), Some(original)) = (&mut packer, original) {
+            packer.expect_digest_of(original);
+        }
         // Packed hosts are confirmed from time zero, which would undo what a snapshot gains.
         if self.snapshots.is_some() {
             packer.take_if(|packer| !packer.is_needed());
             for_engine.weighs_packing = false;
+        }
+        if !options.is_disturbed {
+            let subject = (self.scenario.text(), &self.looked_at);
+            warm_state.hints.recall(MemoFile::about("metering", subject));
         }
         Simulator {
             out,
@@ -211,6 +228,7 @@ impl<'a> Attempt<'a> {
             plan: Plan {
                 packer,
                 snapshots: Planner::new(self.snapshots.clone(), for_engine, self.resolved.world()),
+                findings: original.map(|original| &original.manifest().settings),
                 ..Plan::plain(&mut warm_state.hints)
             },
             on_guests_gone: self.on_guests_gone,

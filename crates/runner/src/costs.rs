@@ -1,17 +1,20 @@
 //! What a run cost this machine, as `stats.json` has it. None of it is in the digest.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
-use tidelock_engine::{Summary, reaped_cpu};
+use tidelock_engine::{HostKind, Summary, reaped_cpu};
 use tidelock_protocol::Instant;
+use tidelock_untrusted::Directory;
 
 use crate::packing::Packer;
 use crate::simulator::Simulator;
 use crate::{Cost, own_cpu, snapshots};
 
 const PACKING_PAYS: &str = "packing_pays";
+const UNPACKABLE: &str = "unpackable";
 
 #[derive(Clone, Copy)]
 pub struct Stopwatch {
@@ -45,6 +48,7 @@ pub fn costs_of(
         ("wakeups", json!(summary.wakeups)),
         ("workers", json!(simulator.options.workers)),
         ("packed_hosts", json!(summary.packed_hosts)),
+        ("confirmed_hosts", json!(if summary.is_confirmed { summary.packed_hosts } else { 0 })),
     ];
     let pays = simulator
         .plan
@@ -57,6 +61,7 @@ pub fn costs_of(
         .into_iter()
         .chain(slow_paths)
         .chain(pays)
+        .chain(summary.unpackable.iter().map(|kinds| (UNPACKABLE, json!(kinds))))
         .chain(snapshots::stats_of(&summary.snapshots))
         .map(|(name, value)| (name.into(), value))
 }
@@ -71,8 +76,14 @@ pub fn packing_pays(run: &Path) -> bool {
     read_stats(run).is_some_and(|stats| stats[PACKING_PAYS] == true)
 }
 
+/// The kinds of host that can't be packed, if `run` has many hosts. A wrong answer only costs time.
+pub fn unpackable_in(run: &Path) -> Option<BTreeSet<HostKind>> {
+    serde_json::from_value(read_stats(run)?.get_mut(UNPACKABLE)?.take()).ok()
+}
+
 fn read_stats(run: &Path) -> Option<serde_json::Value> {
-    serde_json::from_slice(&std::fs::read(run.join(tidelock_trace::layout::STATS)).ok()?).ok()
+    let text = Directory::open(run).ok()?.read(tidelock_trace::layout::STATS).ok()?;
+    serde_json::from_slice(&text).ok()
 }
 
 /// What every run's `stats.json` has, besides the trace's own counts.

@@ -21,6 +21,7 @@ mod full_disk;
 mod functions;
 mod interruption;
 mod listed_faults;
+mod memo_file;
 mod metering;
 mod moments;
 mod named_targets;

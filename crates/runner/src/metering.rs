@@ -1,17 +1,20 @@
 //! Which hosts are metered, to learn whether they must be counted (`kernel/src/run/meter.rs`), and which have
 //! their first stores watched (`shim/src/first_stores.rs`).
 //!
-//! [`Hints`] only spare a run from beginning again, so a wrong one costs time and changes no result.
-//! Onsets are what a run has found, for replays of one host.
+//! [`Hints`] only spare a run from beginning again, so a wrong one costs time and changes no result. They are kept
+//! in the user's cache, for the scenario's later runs. Onsets are what a run has found, for its replays.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
+use serde::{Deserialize, Serialize};
 use tidelock_engine::{HostKind, kind_of};
 use tidelock_protocol::Instant;
-use tidelock_protocol::counted::{Metering, Onset};
+use tidelock_protocol::counted::{Metering, Onset, WORK_PERIOD, start_of_period};
 use tidelock_protocol::world::World;
 use tidelock_trace::{HostSummary, Settings};
+
+use crate::memo_file::MemoFile;
 
 /// Metering slows a host, so a hint is dropped after so many runs in a row in which no such host was counted.
 const MAX_IDLE_RUNS: u32 = 16;
@@ -22,8 +25,13 @@ const HOSTS_A_DISTURBANCE: u64 = 4;
 pub struct Hints {
     metered: BTreeMap<HostKind, Hint>,
     watched: BTreeSet<HostKind>,
+    /// That of the present scenario.
+    file: MemoFile,
+    /// Whether the file has hints, or has had some.
+    is_on_file: bool,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Hint {
     from: Instant,
     /// The one host that has needed it. Once a second has, it goes for all that run the same programs.
@@ -32,23 +40,57 @@ struct Hint {
 }
 
 impl Hints {
-    /// The table of `world` with these hints, unless there are none.
-    pub fn mark(&self, world: World<'_>, is_disturbed: bool) -> Option<Vec<u8>> {
+    /// Adds the hints of `file`, which also gets all that is learnt from now on.
+    pub(crate) fn recall(&mut self, file: MemoFile) {
+        if file == self.file {
+            return;
+        }
+        let memo: Option<(Vec<(HostKind, Hint)>, BTreeSet<HostKind>)> = file.read();
+        (self.file, self.is_on_file) = (file, memo.is_some());
+        let (metered, watched) = memo.unwrap_or_default();
+        self.metered.extend(metered);
+        self.watched.extend(watched);
+    }
+
+    fn keep(&mut self) {
+        self.file.write(&(Vec::from_iter(&self.metered), &self.watched));
+        self.is_on_file = true;
+    }
+
+    /// Returns the table of `world` with these hints, and with those that follow from the settings of the `original`
+    /// of a replay. Returns `None` if there are none.
+    pub fn mark(
+        &self,
+        world: World<'_>,
+        original: Option<&Settings>,
+        is_disturbed: bool,
+    ) -> Option<Vec<u8>> {
+        let original =
+            original.filter(|found| !found.counted.is_empty() || !found.watched.is_empty());
+        if original.is_none() && !is_disturbed && self.metered.is_empty() && self.watched.is_empty()
+        {
+            return None;
+        }
         let random = RandomState::new();
-        (is_disturbed || !self.metered.is_empty() || !self.watched.is_empty()).then(|| {
-            world.with_plans(|host, plan| {
-                plan.watches_first_stores = self.watched.contains(&kind_of(world, host));
-                let is_for_host =
-                    |hint: &&Hint| hint.only.as_ref().is_none_or(|name| *name == plan.name);
-                if is_disturbed && random.hash_one(host.0).is_multiple_of(HOSTS_A_DISTURBANCE) {
-                    plan.metering = Metering::From(Instant::ZERO);
-                } else if let Some(hint) =
-                    self.metered.get(&kind_of(world, host)).filter(is_for_host)
-                {
-                    plan.metering = Metering::From(hint.from);
-                }
-            })
-        })
+        Some(world.with_plans(|host, plan| {
+            let kind = kind_of(world, host);
+            plan.watches_first_stores = self.watched.contains(&kind)
+                || original.is_some_and(|found| found.watched.contains(&host.0));
+            let is_for_host =
+                |hint: &&Hint| hint.only.as_ref().is_none_or(|name| *name == plan.name);
+            let hint = self.metered.get(&kind).filter(is_for_host);
+            let onset = original.and_then(|found| found.counted.get(&host.0));
+            let is_drawn =
+                is_disturbed && random.hash_one(host.0).is_multiple_of(HOSTS_A_DISTURBANCE);
+            let starts = [
+                hint.map(|hint| hint.from),
+                onset.map(|onset| start_of_period(onset.at, WORK_PERIOD)),
+                is_drawn.then_some(Instant::ZERO),
+            ];
+            if let Some(start) = starts.into_iter().flatten().min() {
+                plan.metering = Metering::From(start);
+            }
+        }))
     }
 
     /// The host with this `name` should have been metered `from` that time. It is from now on.
@@ -61,24 +103,33 @@ impl Hints {
         });
         hint.only.take_if(|only| only != name);
         (hint.from, hint.idle_runs) = (hint.from.min(from), 0);
+        self.keep();
     }
 
     /// The host with this `name` should have been watched. It is from now on, as are all that run the same programs.
     pub fn watch(&mut self, world: World<'_>, name: &str) {
         self.watched
             .insert(kind_of(world, world.resolve(name).expect("the engine has named a host")));
+        self.keep();
     }
 
     /// A run of `world` has ended with these `hosts`.
     pub fn age(&mut self, world: World<'_>, hosts: &[HostSummary]) {
-        self.metered.values_mut().for_each(|hint| hint.idle_runs += 1);
+        if self.metered.is_empty() {
+            return;
+        }
+        for hint in self.metered.values_mut() {
+            hint.idle_runs = hint.idle_runs.saturating_add(1);
+        }
         for host in world.hosts().filter(|host| hosts[host.index()].counted.is_some()) {
-            self.metered
-                .get_mut(&kind_of(world, host))
-                .into_iter()
-                .for_each(|hint| hint.idle_runs = 0);
+            if let Some(hint) = self.metered.get_mut(&kind_of(world, host)) {
+                hint.idle_runs = 0;
+            }
         }
         self.metered.retain(|_, hint| hint.idle_runs <= MAX_IDLE_RUNS);
+        if self.is_on_file {
+            self.keep();
+        }
     }
 }
 

@@ -1,18 +1,17 @@
 //! Finding out how much of a scenario can be packed. Packing never changes the digest, so an
 //! attempt that meets a host that needs a real process is simply begun again without packing it.
 //! What that has shown is kept in the user's cache, for the scenario's other seeds.
-
-use std::fs;
-use std::io::{self, Write};
-use std::path::PathBuf;
+//!
+//! A replay needs no second run of its packed hosts: an equal digest shows that each did what it did in the original.
 
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 use tidelock_engine::{PackFailure, PackLimits, Packing, machine};
-use tidelock_inputs::{Hash, Listing};
+use tidelock_inputs::Listing;
 use tidelock_scenario::Scenario;
+use tidelock_trace::Digest;
 
-use crate::{Options, user_cache, version};
+use crate::memo_file::MemoFile;
+use crate::{Options, Original, costs, version};
 
 /// Whether light hosts share real processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,35 +45,53 @@ pub struct Packer {
     options: Options,
     lacks_processes: bool,
     memo: Memo,
-    file: Option<PathBuf>,
+    file: MemoFile,
+    /// The digest that would confirm the next attempt.
+    expected: Option<Digest>,
 }
 
 impl Packer {
-    /// `programs` is what was looked at to find the scenario's programs. A file that is missing or
-    /// damaged only costs restarts.
+    /// `programs` is what was looked at to find the scenario's programs.
     pub fn recall(scenario: &Scenario, programs: &Listing, hosts: usize, options: Options) -> Self {
         // Some kinds of host are kept out of packs only by what it takes to confirm them.
         let is_screening = options.pack_mode == PackMode::Unconfirmed;
-        let subject = serde_json::to_vec(&(version(), scenario.text(), programs, is_screening));
-        let name = format!("packing/{}.json", Hash::of(&subject.expect("it is plain data")));
-        let file = user_cache().map(|cache| cache.join(name));
-        let read = |file| serde_json::from_slice(&fs::read(file).ok()?).ok();
+        let file = MemoFile::about("packing", (scenario.text(), programs, is_screening));
         Self {
             options,
             lacks_processes: options.pack_mode == PackMode::Auto
                 && !machine::has_processes_for(hosts),
-            memo: file.as_ref().and_then(read).unwrap_or_default(),
+            memo: file.read().unwrap_or_default(),
             file,
+            expected: None,
         }
+    }
+
+    /// Has the replay of `original` packed and not confirmed, if the user asks for packs or most hosts are known to fit them.
+    pub fn expect_digest_of(&mut self, original: &Original) {
+        let manifest = original.manifest();
+        // Another build is likely to get another digest.
+        if manifest.version != version() {
+            return;
+        }
+        let unpackable = original.trace().and_then(|run| costs::unpackable_in(run.folder()));
+        if unpackable.is_some() || self.is_needed() {
+            self.memo.limits.exclude(unpackable.unwrap_or_default());
+            self.expected = Some(manifest.digest);
+        }
+    }
+
+    /// Returns the digest without which the last attempt is no result, if it had packs. No later attempt does without confirmation.
+    pub fn take_expected_digest(&mut self) -> Option<Digest> {
+        self.expected.take()
     }
 
     /// `None` if the next attempt is to be unpacked.
     pub fn packing(&self) -> Option<Packing<'_>> {
         let Options { pack_mode, max_unpacked_hosts, .. } = self.options;
-        (self.is_needed() || self.memo.pays).then(|| Packing {
+        (self.is_needed() || self.memo.pays || self.expected.is_some()).then(|| Packing {
             limits: &self.memo.limits,
             doubts_errors: max_unpacked_hosts.is_none(),
-            is_confirmed: pack_mode != PackMode::Unconfirmed,
+            is_confirmed: pack_mode != PackMode::Unconfirmed && self.expected.is_none(),
             max_unpacked_hosts: max_unpacked_hosts.unwrap_or(u64::MAX),
         })
     }
@@ -90,20 +107,11 @@ impl Packer {
 
     pub fn learn_that_it_pays(&mut self, limits: &PackLimits) {
         self.memo = Memo { limits: limits.clone(), pays: true };
-        let _only_costs_restarts = self.keep();
+        self.file.write(&self.memo);
     }
 
     pub fn learn(&mut self, failure: &PackFailure) {
         self.memo.limits.learn(failure);
-        let _only_costs_restarts = self.keep();
-    }
-
-    fn keep(&self) -> io::Result<()> {
-        let Some(file) = &self.file else { return Ok(()) };
-        let folder = file.parent().expect("it is in the cache");
-        fs::create_dir_all(folder)?;
-        let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(&serde_json::to_vec(&self.memo)?)?;
-        Ok(draft.persist(file).map(drop)?)
+        self.file.write(&self.memo);
     }
 }

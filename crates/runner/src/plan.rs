@@ -4,6 +4,7 @@
 use tidelock_engine::{Change, Error};
 use tidelock_protocol::Span;
 use tidelock_protocol::world::World;
+use tidelock_trace::Settings;
 
 use crate::metering::Hints;
 use crate::packing::Packer;
@@ -13,6 +14,8 @@ pub struct Plan<'a> {
     pub packer: Option<Packer>,
     pub snapshots: Option<Planner>,
     pub hints: &'a mut Hints,
+    /// What the original of a replay has found out about its hosts.
+    pub findings: Option<&'a Settings>,
     /// Whether hosts may start ahead of their horizons.
     pub starts_early: bool,
 }
@@ -20,7 +23,7 @@ pub struct Plan<'a> {
 impl<'a> Plan<'a> {
     /// Packs nothing, and uses no snapshots.
     pub fn plain(hints: &'a mut Hints) -> Self {
-        Self { packer: None, snapshots: None, hints, starts_early: true }
+        Self { packer: None, snapshots: None, hints, findings: None, starts_early: true }
     }
 
     /// Makes the `change`, after which an attempt at `world` can't end for the same reason. Fails if it can't be made.
@@ -28,6 +31,8 @@ impl<'a> Plan<'a> {
         match (&change, &mut self.packer, &mut self.snapshots) {
             (Change::Unpack(failure), Some(packer), _) => packer.learn(failure),
             (Change::Pack(limits), Some(packer), _) => packer.learn_that_it_pays(limits),
+            // The comparison has used up the expected digest.
+            (Change::ConfirmPacks, Some(_), _) => {}
             (Change::Meter { host, from }, _, snapshots) => {
                 self.hints.learn(world, host, *from);
                 if let Some(snapshots) = snapshots {

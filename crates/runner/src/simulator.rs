@@ -132,8 +132,10 @@ impl Simulator<'_> {
         let world = World::new(table).expect("the builder wrote it");
         let writer = Writer::with_detail(self.out, table, detail)?;
         let profiler = options.is_profiled.then(Profiler::start);
-        let (asked_before, hinted) =
-            (self.inputs.listing(), self.plan.hints.mark(world, options.is_disturbed));
+        let (asked_before, hinted) = (
+            self.inputs.listing(),
+            self.plan.hints.mark(world, self.plan.findings, options.is_disturbed),
+        );
         let outcome = tidelock_engine::run(
             hinted.as_deref().unwrap_or(table),
             self.inputs,
@@ -164,6 +166,12 @@ impl Simulator<'_> {
             tell();
         }
         let profile = profiler.map(|profiler| profiler.finish(&summary, options.workers));
-        Ok(Attempted::Done(Simulated { draft: writer.finish()?, summary, profile }))
+        let draft = writer.finish()?;
+        let expected = self.plan.packer.as_mut().and_then(Packer::take_expected_digest);
+        if summary.packed_hosts > 0 && expected.is_some_and(|digest| digest != draft.digest()) {
+            self.inputs.go_back_to(asked_before);
+            return Ok(Attempted::Again(Change::ConfirmPacks));
+        }
+        Ok(Attempted::Done(Simulated { draft, summary, profile }))
     }
 }

@@ -9,7 +9,8 @@ use core::sync::atomic::AtomicU32;
 use core::sync::atomic::Ordering::Relaxed;
 
 use tidelock_kernel::Trap;
-use tidelock_protocol::counted::Slice;
+use tidelock_protocol::Span;
+use tidelock_protocol::counted::{MAX_WORK_A_NANOSECOND, SUSPICIOUS_WORK, Slice};
 
 use crate::process::this;
 use crate::stepper::{self, Stepper, TRAP_FLAG};
@@ -65,6 +66,16 @@ pub fn count_ticks(ticks: u32) {
     this().meter.ticks.fetch_add(if is_on() { 0 } else { ticks }, Relaxed);
 }
 
+/// Pretends that a guest has had as many ticks as get it metered.
+pub fn count_suspicious_ticks() {
+    count_ticks(SUSPICIOUS_WORK.div_ceil(longest_tick().as_nanos() * MAX_WORK_A_NANOSECOND) as u32);
+}
+
+/// The most real time that one tick stands for.
+fn longest_tick() -> Span {
+    watchdog::TICK.max(doorbell::control_block().setup.jiffy)
+}
+
 /// The shim has had so many more `ticks`. A guest may have run for nearly all the time before each.
 pub fn count_ticks_in_shim(ticks: u32) {
     this().meter.ticks_in_shim.fetch_add(ticks, Relaxed);
@@ -86,8 +97,7 @@ pub fn report_ticks() {
     let missed = if ticks > 0 { missed_ticks::take() } else { 0 };
     missed_ticks::report_blindness();
     if ticks > 0 {
-        let tick = watchdog::TICK.max(doorbell::control_block().setup.jiffy);
-        let is_suspicious = host::kernel().suspect(ticks + missed, tick);
+        let is_suspicious = host::kernel().suspect(ticks + missed, longest_tick());
         this().meter.is_on.update(|is_on| is_on || is_suspicious);
     }
 }

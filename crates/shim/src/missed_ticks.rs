@@ -19,7 +19,7 @@ use crate::{host, mailbox, pack, watchdog};
 
 /// The calling thread's `CPUCLOCK_PROF`: its user and system time, as Linux has charged them. The watchdog's timer runs on it.
 pub const CHARGED_CLOCK: i32 = -4;
-/// With the five ticks that raise no suspicion, fewer than this are too few for a stretch to reach its limit.
+/// With the ticks that raise no suspicion, fewer than this are too few for a stretch to reach its limit.
 const TOO_MANY_MISSED: i64 = 12;
 /// That many ticks last for at least so many beats.
 const BEATS_IN_TOO_MANY: u32 = 3;

@@ -169,9 +169,8 @@ pub fn make_up_for_lost_tick() {
 
 /// For `--disturb`: has the guest metered without any reason to.
 pub fn suspect_now(context: &mut SignalContext) {
-    const TICKS: u32 = 5;
     if is_running_freely(context) && !host::kernel().is_metered() {
-        meter::count_ticks(TICKS);
+        meter::count_suspicious_ticks();
         meter::report_ticks();
         meter::go_on(context);
     }

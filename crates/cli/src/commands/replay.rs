@@ -119,7 +119,8 @@ impl Replay {
                 (scratch.path().join("replay"), Durability::Scratch)
             }
         };
-        let attempt = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?;
+        let attempt =
+            Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.replaying(original);
         // What was too large to store the first time is stored now only if the user asks.
         let is_digest_only = original.manifest().digest_only && self.out.is_none();
         let detail = if is_digest_only { Detail::DigestOnly } else { Detail::Full };
@@ -128,6 +129,7 @@ impl Replay {
             detail,
             stores_whole_files,
             is_replay: true,
+            pack_mode: self.run_options.pack_mode(false),
             ..self.run_options.options(durability)
         };
         let ended = attempt::watched(attempt.resolved().world().stop_time(), |watch| {

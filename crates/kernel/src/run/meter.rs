@@ -1,14 +1,14 @@
-//! `execution: auto`: a host is counted from the point at which one of its processes has done [`LIMIT`] units
-//! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. [Printing](is_printing)
-//! doesn't end one. A [`Doubling`] is counted sooner, and so are [`MAX_PARKINGS`] and a process that sets a
-//! timer on CPU time. Only the host's past decides.
+//! `execution: auto`: a host is counted from the point at which one of its processes has done `WORK_LIMIT` units
+//! of work within one [`WORK_PERIOD`] of virtual time, without moving new data. That is a *stretch*. [Printing](is_printing)
+//! doesn't end one. A [`Doubling`] is counted sooner, and so are a long [step](super::stretch) that its thread times,
+//! [`MAX_PARKINGS`] and a process that sets a timer on CPU time. Only the host's past decides.
 //!
 //! Native code counts nothing, so the work is known only while the process is *metered*: it then runs from
 //! translations, which no guest can tell. Real time decides when that begins, and never the result:
 //!
 //! - The watchdog's ticks give the most work that any processor could have done natively. Each stands for all the
 //!   time since the one before, even if it lands in the shim or in Linux. Once that is
-//!   [`SUSPICIOUS`], the rest of the stretch is metered.
+//!   `SUSPICIOUS_WORK`, the rest of the stretch is metered.
 //! - If the two together stay below the limit, so did the true work, and there is nothing to do.
 //! - Otherwise the attempt begins again, with the host metered from the start of that period. The count is then exact.
 //!
@@ -17,12 +17,15 @@
 
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
-use tidelock_protocol::counted::{Execution, MAX_WORK_A_NANOSECOND, Metering, Onset};
+use tidelock_protocol::counted::{
+    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, WORK_PERIOD, start_of_period,
+};
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{ProcessPlan, World};
 
 use super::Next;
 use super::doubling::Doubling;
+use super::stretch::Stretch;
 use super::unfinished::LONG_COMPUTATION;
 use crate::file::Output;
 use crate::memory;
@@ -31,19 +34,12 @@ use crate::prelude::*;
 use crate::process::backtrace;
 use crate::schedule::Call;
 
-/// About a second of native work. A host that stays just below it is some five times slower than real time.
-const LIMIT: u64 = 1 << 32;
-const PERIOD: Span = Span::from_millis(250);
-/// Five ticks of 4 ms, which the stretches of programs' starts hardly ever reach.
-const SUSPICIOUS: u64 = 1_200_000_000;
-/// The real time in which ordinary code does nearly the [`LIMIT`].
-const LONG_IN_PLACE: Span = Span::from_millis(750);
-/// A stretch whose count isn't exact is at its limit this much sooner. A cycle that is found there was
-/// certainly entered before the true limit.
-const MARGIN: u64 = 1 << 26;
-/// Catching so many native cycles takes about as much real time as the [`LIMIT`], so they too have a host counted
-/// if they come within one period.
+/// The real time in which ordinary code does nearly the `WORK_LIMIT`.
+const LONG_IN_PLACE: Span = Span::from_millis(3_000);
+/// Catching so many native cycles takes about a second of real time, so they too have a host counted if they come
+/// within one [`PARKING_PERIOD`].
 const MAX_PARKINGS: u32 = 64;
+const PARKING_PERIOD: Span = Span::from_millis(250);
 /// So many frames name the loop.
 const FRAMES: usize = 3;
 
@@ -52,8 +48,6 @@ pub struct Meter {
     phase: Phase,
     /// Only those that have had a tick or have been metered, so which are here depends on real time.
     stretches: BTreeMap<SpaceId, Stretch>,
-    /// The latest time at which work was metered, and how much.
-    latest: (Instant, u64),
     /// The latest period in which a thread was parked, and how often that was.
     parkings: (Instant, u32),
     doubling: Option<Doubling>,
@@ -72,32 +66,12 @@ enum Phase {
     Counted,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Stretch {
-    /// The start of its period.
-    since: Instant,
-    metered: u64,
-    /// The most that was done natively up to the last tick, and the most that no tick stands for yet: a part of
-    /// one that Linux has charged, and a part of one that it has missed.
-    native: u64,
-    after_tick: u64,
-    /// In a screen: the real time of its ticks.
-    in_place: Span,
-}
-
-impl Stretch {
-    fn most_work(&self) -> u64 {
-        self.metered + self.native + self.after_tick
-    }
-}
-
 impl Meter {
     pub fn new(metering: Metering) -> Self {
         let phase = if is_planned(metering) { Phase::Metering } else { Phase::Native };
         Self {
             phase,
             stretches: BTreeMap::new(),
-            latest: Default::default(),
             parkings: Default::default(),
             doubling: None,
             calibrating: None,
@@ -150,11 +124,6 @@ pub(super) fn is_printing(kernel: &mut Kernel, call: &Call) -> bool {
         && (matches!(fd.0, 1 | 2) || is_output())
 }
 
-/// The start of the period that has `time`.
-fn period_of(time: Instant) -> Instant {
-    Instant::ZERO + PERIOD * (time.as_nanos() / PERIOD.as_nanos())
-}
-
 fn is_planned(metering: Metering) -> bool {
     matches!(metering, Metering::From(_) | Metering::Known(Some(_)))
 }
@@ -167,7 +136,7 @@ impl Kernel {
     pub fn resume(&mut self, world: World<'static>, at: Instant) -> HostId {
         let before = self.plan.metering;
         self.adopt(world);
-        self.meter.trusted_until = period_of(at);
+        self.meter.trusted_until = start_of_period(at, WORK_PERIOD);
         self.plan.metering = match (before, self.plan.metering) {
             (Metering::From(start), _) if start < at => before,
             (_, Metering::From(start)) => Metering::From(start.max(at)),
@@ -197,15 +166,14 @@ impl Kernel {
     }
 
     fn period(&self) -> Instant {
-        period_of(self.now)
+        start_of_period(self.now, WORK_PERIOD)
     }
 
+    #[inline]
     fn stretch(&mut self) -> &mut Stretch {
-        let since = self.period();
+        let (since, is_timed) = (self.period(), self.context().pace.is_timing_a_step());
         let stretch = self.meter.stretches.entry(self.spaces.here()).or_default();
-        if stretch.since != since {
-            *stretch = Stretch { since, ..Stretch::default() };
-        }
+        stretch.advance(since, self.now, is_timed);
         stretch
     }
 
@@ -231,7 +199,7 @@ impl Kernel {
         self.meter.is_metering()
             && (self.is_count_exact()
                 || self.doubling().is_some()
-                || self.stretch().native >= SUSPICIOUS)
+                || self.stretch().is_suspicious())
             && self.is_in_stretch()
     }
 
@@ -265,10 +233,9 @@ impl Kernel {
     /// The running thread is to be parked. Real time has decided how many turns of its cycle it has made, so its
     /// stretch is forgotten, and the parking counts in its place.
     pub(super) fn meter_parking(&mut self) {
-        let (tid, period) = (self.tid(), self.period());
+        let (tid, period) = (self.tid(), start_of_period(self.now, PARKING_PERIOD));
         self.meter.doubling.take_if(|doubling| doubling.tid == tid);
         self.meter.end_stretch(self.spaces.here());
-        self.meter.latest = Default::default();
         if self.is_in_stretch() && !self.has_parked_too_often() {
             let (since, parkings) = self.meter.parkings;
             self.meter.parkings = (period, if since == period { parkings + 1 } else { 1 });
@@ -295,13 +262,8 @@ impl Kernel {
             }
             return false;
         }
-        let (stretch, most) = (self.stretch(), tick.as_nanos() * MAX_WORK_A_NANOSECOND);
-        // Once it is suspicious, all its work is metered.
-        if stretch.native < SUSPICIOUS {
-            stretch.native += u64::from(ticks) * most;
-            stretch.after_tick = 2 * most;
-        }
-        let is_suspicious = stretch.native >= SUSPICIOUS;
+        self.stretch().add_ticks(ticks, tick.as_nanos() * MAX_WORK_A_NANOSECOND);
+        let is_suspicious = self.stretch().is_suspicious();
         if is_suspicious {
             self.meter.phase = Phase::Metering;
             self.add_metered_work(0);
@@ -324,12 +286,12 @@ impl Kernel {
 
     /// The running thread has been metered for so many `units`.
     pub fn add_metered_work(&mut self, units: u64) {
-        self.meter.latest = (self.now, self.latest_work() + units);
         if self.doubling().is_some_and(|doubling| !doubling.add_work(units)) {
             self.meter.doubling = None;
         }
-        self.stretch().metered += units;
-        if self.stretch().most_work() >= LIMIT {
+        let stretch = self.stretch();
+        stretch.add_metered(units);
+        if stretch.may_be_at_limit() {
             self.require_exact_count();
         }
     }
@@ -344,23 +306,22 @@ impl Kernel {
     /// Whether the running thread, which is metered, must be parked or else [pass the limit](Self::pass_limit).
     pub fn is_at_limit(&mut self) -> bool {
         match self.known_onset() {
-            Some(onset) => onset.thread == self.tid().0 && self.latest_work() >= onset.work,
-            None if self.is_count_exact() => self.stretch().metered >= LIMIT,
-            None => self.stretch().most_work() >= LIMIT - MARGIN,
+            Some(onset) => {
+                onset.thread == self.tid().0 && self.stretch().work_of_step() >= onset.work
+            }
+            None if self.is_count_exact() => self.stretch().is_at_limit(),
+            None => self.stretch().may_be_near_limit(),
         }
     }
 
     /// Returns whether the host is to be counted. If not, the running thread goes on as it was.
     pub fn pass_limit(&mut self) -> bool {
         self.require_exact_count();
-        self.meter.end_stretch(self.spaces.here());
-        self.is_count_exact()
-    }
-
-    /// What has been metered since the clock last moved.
-    fn latest_work(&self) -> u64 {
-        let (at, work) = self.meter.latest;
-        if at == self.now { work } else { 0 }
+        let is_exact = self.is_count_exact();
+        if !is_exact {
+            self.meter.end_stretch(self.spaces.here());
+        }
+        is_exact
     }
 
     /// The running thread has passed the limit between two calls.
@@ -368,7 +329,8 @@ impl Kernel {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
         self.scheduler.end_idleness();
-        self.begin_counting(self.latest_work());
+        let work = self.stretch().work_of_step();
+        self.begin_counting(work);
     }
 
     /// `work` is that of the [`Onset`].
@@ -415,7 +377,8 @@ impl Kernel {
         if self.follow_doubling() || self.has_parked_too_often() && self.is_in_stretch() {
             self.begin_counting(0);
         } else if self.is_metered() && self.is_at_limit() && self.pass_limit() {
-            self.begin_counting(self.latest_work());
+            let work = self.stretch().work_of_step();
+            self.begin_counting(work);
         }
         if self.is_counted() && !self.spaces.memory_here().is_counted {
             self.show_breakpoints(self.spaces.here(), false);
@@ -426,10 +389,9 @@ impl Kernel {
         }
         if self.meter.is_metering() && !is_planned(self.plan.metering) {
             let since = self.period();
-            let is_metered = |one: &Stretch| one.since == since && one.native >= SUSPICIOUS;
             if self.meter.doubling.is_none()
                 && !self.has_parked_too_often()
-                && !self.meter.stretches.values().any(is_metered)
+                && !self.meter.stretches.values().any(|stretch| stretch.is_suspicious_in(since))
             {
                 self.meter.phase = Phase::Native;
             }

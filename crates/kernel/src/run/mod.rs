@@ -15,6 +15,7 @@ mod meter;
 mod prefetch;
 mod seccomp;
 mod spin;
+mod stretch;
 mod tidying;
 mod unfinished;
 mod watchdog;

@@ -212,9 +212,14 @@ impl CallPricing {
         self.clock_reads > STEADY_CLOCK_READS
     }
 
-    /// Whether it has just read the clock three times from one frame, or many times since it last moved new data.
+    /// Whether it has just read the clock three times from one frame.
+    pub fn is_timing_a_step(&self) -> bool {
+        self.reads_in_row() > 2
+    }
+
+    /// Whether it has done that, or has read the clock many times since it last moved new data.
     pub fn is_timing_itself(&self) -> bool {
-        self.reads_in_row() > 2 || self.clock_reads_without_data > MAX_STRAY_READS
+        self.is_timing_a_step() || self.clock_reads_without_data > MAX_STRAY_READS
     }
 
     /// It reads the clock with this stack pointer. Returns [`Self::reads_in_row`].

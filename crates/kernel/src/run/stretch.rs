@@ -1,0 +1,115 @@
+//! What is known of the work that a process has done in a [stretch](super::meter), and in its latest *step*,
+//! which is the part since the host's clock last moved.
+
+use tidelock_protocol::counted::{SUSPICIOUS_WORK, WORK_LIMIT};
+
+use crate::prelude::*;
+
+/// A count that isn't exact is at its limit this much sooner. A cycle that is found there was
+/// certainly entered before the true limit.
+const MARGIN: u64 = 1 << 26;
+
+#[derive(Clone, Copy)]
+struct Limit {
+    work: u64,
+    /// All further work is metered once the ticks stand for this much.
+    suspicious: u64,
+}
+
+const OF_STRETCH: Limit = Limit { work: WORK_LIMIT, suspicious: SUSPICIOUS_WORK };
+/// For a step that its thread is timing. A loop that sees its work take no time may set itself a hundred times
+/// as much next, so it must be caught early. It is suspected after five ticks of 4 ms.
+const OF_TIMED_STEP: Limit = Limit { work: 1 << 32, suspicious: 1_200_000_000 };
+
+#[derive(Clone, Copy, Default)]
+struct Count {
+    metered: u64,
+    /// The most that was done natively up to the last tick, and the most that no tick stands for yet: a part of
+    /// one that Linux has charged, and a part of one that it has missed.
+    native: u64,
+    after_tick: u64,
+}
+
+impl Count {
+    fn most(self) -> u64 {
+        self.metered + self.native + self.after_tick
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Stretch {
+    /// The start of its period.
+    since: Instant,
+    whole: Count,
+    step_at: Instant,
+    step: Count,
+    is_step_timed: bool,
+    /// In a screen: the real time of its ticks.
+    pub in_place: Span,
+}
+
+impl Stretch {
+    /// Brings it to `now`, which is in the period that began `since`.
+    #[inline]
+    pub fn advance(&mut self, since: Instant, now: Instant, is_step_timed: bool) {
+        if self.since != since {
+            *self = Self { since, ..Self::default() };
+        }
+        if self.step_at != now {
+            (self.step_at, self.step) = (now, Count::default());
+        }
+        self.is_step_timed = is_step_timed;
+    }
+
+    #[inline]
+    fn any(&self, test: impl Fn(Count, Limit) -> bool) -> bool {
+        test(self.whole, OF_STRETCH) || self.is_step_timed && test(self.step, OF_TIMED_STEP)
+    }
+
+    /// No processor does more than `work_a_tick` in each of these `ticks`.
+    pub fn add_ticks(&mut self, ticks: u32, work_a_tick: u64) {
+        // Once it is suspicious, all its work is metered.
+        if self.is_suspicious() {
+            return;
+        }
+        for count in [&mut self.whole, &mut self.step] {
+            count.native += u64::from(ticks) * work_a_tick;
+            count.after_tick = 2 * work_a_tick;
+        }
+        // The ticks of the rest of this step go unheeded, and the stretch may be native again afterwards.
+        if self.is_suspicious() && self.whole.native < OF_STRETCH.suspicious {
+            self.whole.native += self.whole.after_tick;
+        }
+    }
+
+    pub fn add_metered(&mut self, units: u64) {
+        self.whole.metered += units;
+        self.step.metered += units;
+    }
+
+    pub fn work_of_step(&self) -> u64 {
+        self.step.metered
+    }
+
+    #[inline]
+    pub fn is_suspicious(&self) -> bool {
+        self.any(|count, limit| count.native >= limit.suspicious)
+    }
+
+    pub fn is_suspicious_in(&self, period: Instant) -> bool {
+        self.since == period && self.is_suspicious()
+    }
+
+    /// For a stretch of which all has been metered.
+    pub fn is_at_limit(&self) -> bool {
+        self.any(|count, limit| count.metered >= limit.work)
+    }
+
+    pub fn may_be_at_limit(&self) -> bool {
+        self.any(|count, limit| count.most() >= limit.work)
+    }
+
+    pub fn may_be_near_limit(&self) -> bool {
+        self.any(|count, limit| count.most() >= limit.work - MARGIN)
+    }
+}

@@ -180,11 +180,15 @@ impl Lab {
         memory::peak_bytes(self.run(&self.save(scenario)?, 1)?.stderr(Stdio::null()).spawn()?)
     }
 
-    fn folder(&self) -> &Path {
+    pub fn tidelock(&self) -> &Path {
+        &self.tidelock
+    }
+
+    pub fn folder(&self) -> &Path {
         self.folder.path()
     }
 
-    fn save(&self, scenario: &str) -> Result<PathBuf> {
+    pub fn save(&self, scenario: &str) -> Result<PathBuf> {
         let path = self.folder().join("scenario.yaml");
         self.shell.write_file(&path, scenario)?;
         Ok(path)

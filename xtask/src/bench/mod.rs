@@ -3,6 +3,7 @@
 //! different times and then compared. One thing is measured at a time, on the whole machine.
 
 mod against;
+mod causes;
 mod lab;
 mod marks;
 mod memory;

@@ -97,6 +97,14 @@ pub const ROWS: &[Row] = rows! {
     }
     "30000" large { "30000" "30,000 processes: CPU a syscall" "x at 3,900" AtMost(1.5), }
     "idle" idle { "idle" "an idle day of 3,900 hosts: CPU" "x its events in 87 ms" AtMost(1.25), }
+    "explain" super::causes::explain {
+        "explain" "from a failing full Driftnet to its relay and moment: CPU" "s" AtMost(135.0),
+    }
+    "shrink" super::causes::shrink {
+        "shrink" "shrinking three etcd members under chaos: CPU, the mean of five" "runs" AtMost(40.0),
+        "shrink-worst" "the same, the dearest" "runs",
+        "shrink-faults" "the same, the most that were left" "faults",
+    }
     "examples" examples {
         "tor" "the Tor example: CPU" "s",
         "go-example" "the Go example: CPU" "s",

@@ -46,6 +46,11 @@ fn a_race_among_many_hosts_is_found_in_an_excerpt() {
     let found = explained_race(&stall(90, 300), "2min");
     assert_eq!(found["conclusion"], "shown");
     assert!((4..130).contains(&found["excerpt_hosts"].as_u64().unwrap()), "{found}");
+    let runs = |key: &str| found[key].as_u64().unwrap();
+    assert!(
+        0 < runs("excerpt_runs") && runs("excerpt_runs") + 4 <= runs("turning_point_runs"),
+        "{found}"
+    );
 }
 
 #[test]
@@ -227,4 +232,58 @@ fn what_the_holding_of_packets_itself_sets_off_is_not_the_cause() {
         let said = explained(&hosts, &fault).says(&format!("gone well until {at}"));
         assert!(matches!(stars(&said)[..], [only] if only.contains("b: pause")), "{said:?}");
     }
+}
+
+#[test]
+fn a_dear_run_is_shrunk_before_it_is_explained() {
+    let harmless =
+        (1..12).map(|second| format!("{{ do: pause, at: {second}s, for: 1ms, hosts: b }}, "));
+    let faults = format!(
+        "faults: [{}{{ do: pause, at: 1900ms, for: 500ms, hosts: a }}]",
+        String::from_iter(harmless.skip(2))
+    );
+    let bench = failed(&RACE, &faults.replace("s, for: 1ms", "00ms, for: 1ms"));
+    // The run's cost is outside its digest, and decides only what is tried.
+    let cost_s = bench.json("run/stats.json")["cpu_s"].as_f64().unwrap();
+    let explain = format!("explain run --json --jobs 2 --core-time {}us", (cost_s * 60e6) as u64);
+    let found = |options: &str| {
+        bench
+            .tidelock(&format!("{explain}{options}"))
+            .expect(0)
+            .stdout
+            .parse::<serde_json::Value>()
+            .unwrap()
+    };
+    assert!(found(" --no-shrink")["shrunk"].is_null() && !bench.path("run.small").exists());
+    assert_eq!(found("")["shrunk"]["run"], "run.small");
+    assert_eq!(
+        bench.json("run.small/manifest.json")["signature"],
+        bench.json("run/manifest.json")["signature"]
+    );
+}
+
+#[test]
+fn an_interrupted_explanation_gives_its_best_so_far() {
+    use std::io::{BufRead, BufReader};
+    use std::process::Stdio;
+
+    let bench = stall(10, 30);
+    let mut command = bench.command(["explain", "stall", "--jobs", "1", "--core-time", "1h"]);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
+    assert!(
+        progress.any(|line| line.contains("likeliest so far") && line.ends_with("of 3600 core-s"))
+    );
+    rustix::process::kill_process(
+        rustix::process::Pid::from_child(&child),
+        rustix::process::Signal::INT,
+    )
+    .unwrap();
+    let ended = child.wait_with_output().unwrap();
+    let printed = String::from_utf8_lossy(&ended.stdout);
+    assert_eq!(ended.status.code(), Some(4), "{printed}");
+    assert!(
+        printed.contains("That rests on") && printed.contains("tidelock debug stall --host"),
+        "{printed}"
+    );
 }

@@ -451,3 +451,32 @@ fn the_best_so_far_outlasts_a_kill_and_is_stored_after_an_interrupt() {
         }
     }
 }
+
+#[test]
+fn the_smallest_so_far_is_the_result_when_the_core_time_is_used_up() {
+    let bench = lottery();
+    let ended = bench.tidelock("shrink large --out small --core-time 1ms").expect(0);
+    let small = ended.says("in 0 tries, when --core-time was used up").stdout;
+    bench.run(&small, "again", "").expect(1).says("exited with 7");
+    assert!(!bench.path("small.best.yaml").exists());
+}
+
+#[test]
+fn a_failure_that_needs_only_the_last_incident_is_shrunk_in_few_tries() {
+    let bench = Bench::default();
+    bench.write(
+        "app.sh",
+        "[ -e old ] && exit 7\nsleep 3; touch old; sync; while sleep 0.1; do :; done",
+    );
+    let scenario = "general: { stop_time: 1min, stop_at_first_failure: true }
+hosts: { node: { count: 3, processes: [{ path: sh, args: /scenario/app.sh, expected_final_state: running }] } }
+chaos: { may_fail: [node], between: 5s..50s }";
+    let has_many_strikes = |seed: &u32| {
+        std::fs::remove_dir_all(bench.path("large")).ok();
+        bench.run(scenario, "large", &format!("--seed {seed}")).stderr.contains("exited with 7")
+            && faults(&bench.tidelock("trace scenario large").stdout).len() > 100
+    };
+    (1..100).find(has_many_strikes).expect("a seed fails late");
+    let small = bench.tidelock("shrink large --out small --tries 4").expect(0).stdout;
+    assert!(faults(&small).len() < 10, "{small}");
+}

@@ -45,7 +45,7 @@ fn each_failure_has_its_text_its_last_lines_its_faults_and_its_smallest_run() {
     let others = 16 - failed.len();
     assert_eq!(
         finding["shared_faults"],
-        json!([{ "kind": "crash", "in_other_runs": [0, others] }])
+        json!([{ "kind": "crash", "in_its_runs": [failed.len(), failed.len()], "in_other_runs": [0, others] }])
     );
     assert_eq!(finding["last_faults"][0]["host"], "db");
     assert_ne!(finding["other_texts"], json!([]));
@@ -105,4 +105,30 @@ fn a_search_says_which_runs_it_could_not_read() {
         fs::remove_file(file).unwrap();
     }
     bench.tidelock("trace output st --grep risky").expect(4).says("not searched: seed");
+}
+
+#[test]
+fn a_hunt_shrinks_each_new_failure_and_the_report_shows_the_result() {
+    let bench = Bench::default();
+    let checks = "checks: [{ must_not_print: OLD, name: old }, { must_not_print";
+    bench.write("s.yaml", SCENARIO.replace("checks: [{ must_not_print", checks));
+    bench.write("db.sh", format!("echo OLD; {PROGRAM}"));
+    bench.write("known.yaml", "- signature: check `old`");
+    let hunt =
+        "hunt s.yaml --store st --runs 16 --jobs 2 --known known.yaml --core-time 1h --shrink";
+    bench.tidelock(&format!("{hunt} 20")).expect(2).says("such as 20%");
+    let hunted = bench
+        .tidelock(&format!("{hunt} 20%"))
+        .expect(1)
+        .says("shrunk: check `kept`")
+        .says("- { do: crash");
+    assert!(!hunted.stdout.contains("shrunk: check `old`"), "{}", hunted.stdout);
+    let resumed = bench.tidelock(&format!("{hunt} 20%")).expect(1).says("shrunk: check `kept`");
+    assert!(!resumed.stderr.contains("shrinking"), "{}", resumed.stderr);
+
+    bench.tidelock("report st --out -").expect(0).says("{ do: crash");
+    let listed = bench.tidelock("results st --failures --json --known known.yaml").expect(1).stdout;
+    let new: Value = listed.lines().next().unwrap().parse().unwrap();
+    assert_eq!(new["shrunk"]["faults"].as_array().unwrap().len(), 1, "{new}");
+    bench.run(new["shrunk"]["scenario"].as_str().unwrap(), "small", "").expect(1).says("LOST key");
 }

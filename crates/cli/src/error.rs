@@ -67,6 +67,10 @@ impl Error {
         Self { help: Some(help.to_string()), ..self }
     }
 
+    pub fn message(&self) -> &str {
+        &self.message
+    }
+
     /// Whether the reader of the command's output has gone.
     pub fn is_closed_pipe(&self) -> bool {
         self.is_closed_pipe

@@ -1,16 +1,14 @@
 //! What `shrink` and `explain` share: one failure of a stored run, and a way to run variants of its
 //! scenario in child processes.
 
-use std::cell::Cell;
 use std::fmt::Display;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
-use indicatif::ProgressBar;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Source;
+use tidelock_protocol::Instant;
 use tidelock_runner::{
     Attempt, Finished, Options, PackMode, Recipe, Recording, Snapshots, source_of,
 };
@@ -19,12 +17,11 @@ use tidelock_shrink::{Cast, Launcher, Manner};
 use tidelock_trace::{Durability, FORMAT, Failure, Manifest, Run};
 use tidelock_untrusted::Escaped;
 
-use crate::attendant::QUIET_TIME;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::original::{JUDGE_AGAIN, for_this_build, note_build, require_recorded};
 use crate::output::note;
-use crate::own_files::SYSTEM_FOLDERS;
+use crate::own_files::{OwnFiles, SYSTEM_FOLDERS};
 use crate::{attempt, provenance};
 
 /// The subcommand of this program that is [`Child`].
@@ -33,8 +30,6 @@ pub const CHILD_COMMAND: &str = "run-for-shrink";
 const MAX_HOSTS: usize = 8000;
 /// The variants of a run with this many hosts are packed, so that many fit the machine at once.
 const MIN_PACKED_HOSTS: usize = 256;
-/// How often progress is printed where there is no terminal to keep it on.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Subject {
@@ -61,6 +56,12 @@ pub struct Case {
 }
 
 impl Subject {
+    /// For a run whose scenario and checkers are the user's own.
+    pub fn trusted(run: PathBuf, signature: &str, jobs: usize) -> Self {
+        let checkers = Checkers { allow_checkers: true };
+        Self { run, failure: Some(signature.into()), jobs: NonZeroUsize::new(jobs), checkers }
+    }
+
     pub fn open(&self) -> Result<Case> {
         let run = Run::open(&self.run)?;
         let (manifest, recipe, mut checkers) = (run.manifest(), Recipe::of(&run)?, self.checkers);
@@ -123,6 +124,20 @@ fn listed(signatures: &[String]) -> String {
 }
 
 impl Case {
+    /// Refuses to put the user's files into a result, unless the run is trusted.
+    pub fn admit_files(&self, own_files: OwnFiles) -> Result<()> {
+        if self.checkers.allow_checkers {
+            return Ok(());
+        }
+        own_files.admit(self.run.manifest(), self.recipe.scenario.places(), &self.recipe.inputs)
+    }
+
+    /// Opens the same failure in a `run` that was shrunk from this one.
+    pub fn in_smaller(&self, run: PathBuf) -> Result<Self> {
+        let failure = Some(self.failure.signature.clone());
+        Subject { run, failure, jobs: self.jobs, checkers: self.checkers }.open()
+    }
+
     pub fn whole(&self) -> Result<Variant<'_>> {
         Ok(Variant::whole(&self.recipe.scenario, self.recipe.seed)?)
     }
@@ -140,6 +155,7 @@ impl Case {
     ) -> Result<T> {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
         let jobs = self.jobs.map_or((MAX_HOSTS / hosts).clamp(1, processors), usize::from);
+        let processors = self.jobs.map_or(processors, usize::from);
         let (original, is_trusted) = (self.run.folder(), self.checkers.allow_checkers);
         let command = |manner: &Path, scenario: &Path, out: &Path| {
             let mut command = Command::new("/proc/self/exe");
@@ -150,33 +166,7 @@ impl Case {
             command
         };
         let is_interrupted = &*attempt::interruption()?;
-        Ok(work(Launcher { command: &command, scratch, jobs, is_interrupted }))
-    }
-}
-
-/// A spinner on a terminal, and a line now and then in a log.
-pub struct Progress {
-    bar: ProgressBar,
-    due: Cell<Instant>,
-}
-
-impl Progress {
-    pub fn new() -> Self {
-        Self { bar: ProgressBar::new_spinner(), due: Cell::new(Instant::now() + QUIET_TIME) }
-    }
-
-    pub fn set(&self, text: String) {
-        if self.bar.is_hidden() && Instant::now() >= self.due.get() {
-            self.due.set(Instant::now() + PROGRESS_INTERVAL);
-            note(&text);
-        }
-        self.bar.set_message(text);
-    }
-}
-
-impl Drop for Progress {
-    fn drop(&mut self) {
-        self.bar.finish_and_clear();
+        Ok(work(Launcher { command: &command, scratch, jobs, processors, is_interrupted }))
     }
 }
 
@@ -211,7 +201,8 @@ impl Child {
             true => PackMode::Confirmed,
             false => PackMode::Never,
         };
-        let options = Options { workers, durability, pack_mode, ..Options::default() };
+        let until = manner.until.unwrap_or(Instant::NEVER);
+        let options = Options { workers, durability, pack_mode, until, ..Options::default() };
         run_variant(&original, &text, self.checkers, &self.out, options, &manner)
             .map(|_| Exit::Passed)
     }

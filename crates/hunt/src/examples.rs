@@ -1,13 +1,14 @@
 //! Reads from a store what shows each failure: its text, and the lines and faults that came last before it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::world::strike::Strike;
+use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_report::triage::{Example, Finding, TimedLine};
-use tidelock_scenario::{DELAYS, kind_of};
+use tidelock_scenario::{DELAYS, FaultKind, kind_of};
 use tidelock_sweep::{History, Sweep, Watch};
 use tidelock_trace::show::{self, Described};
 use tidelock_trace::{Failure, Filter, Run};
@@ -20,6 +21,9 @@ const MAX_EXAMPLES: usize = 200;
 const READERS: usize = 8;
 /// An example has so many lines of the failing host, as many of the others, and as many faults.
 const LAST: usize = 15;
+/// A host gives no more faults of one kind than this, or a burst would push out all the others.
+const LAST_OF_A_KIND: usize = 2;
+const BRIEF: Span = Span::from_secs(1);
 const MAX_LINE_CHARS: usize = 300;
 const MAX_TEXT_CHARS: usize = 4000;
 /// In a run with more hosts than this, the others' lines and faults would be mostly noise.
@@ -119,18 +123,32 @@ fn last_lines(
 fn last_faults(run: &Run, filter: &Filter) -> tidelock_trace::Result<Vec<Timed>> {
     let mut faults = Vec::new();
     for (host, mut records) in run.cursors(filter) {
+        let mut strikes = Vec::new();
         while let Some(entry) = records.read()?.filter(|entry| entry.at <= filter.to) {
             if let Record::Event(Event::Struck { strike, thread }) = entry.record
-                && !DELAYS.contains(&kind_of(strike.fault))
+                && !is_brief_delay(strike)
             {
-                faults.push((entry.at, host, Described { run, strike, thread }.to_string()));
+                strikes.push((entry.at, Described { run, strike, thread }));
             }
+        }
+        let mut counts = BTreeMap::new();
+        for (at, described) in strikes.into_iter().rev() {
+            let count = counts.entry(kind_of(described.strike.fault).name()).or_insert(0);
+            *count += 1;
+            faults.extend((*count <= LAST_OF_A_KIND).then(|| (at, host, described.to_string())));
         }
         let of_link = show::link_changes(run, host).into_iter().filter(|&(at, _)| at <= filter.to);
         faults.extend(of_link.map(|(at, text)| (at, host, text)));
     }
     faults.sort_by_key(|&(at, ..)| at);
     Ok(faults.split_off(faults.len().saturating_sub(LAST)))
+}
+
+/// Chaos makes thousands of those.
+fn is_brief_delay(strike: Strike) -> bool {
+    let kind = kind_of(strike.fault);
+    (kind == FaultKind::Pause || DELAYS.contains(&kind))
+        && strike.lasts.is_none_or(|lasts| lasts <= BRIEF)
 }
 
 fn cut(text: &str, chars: usize) -> String {

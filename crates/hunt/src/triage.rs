@@ -14,6 +14,9 @@ use crate::findings::{Unmet, replay_command, result_of};
 /// So many of a failure's runs are read, the smallest for its example and the others for their texts.
 const SAMPLED_RUNS: usize = 5;
 
+/// A bug may be set off in more than one way, so a fault need be in only so many of its runs.
+const SHARED_PERCENT: u64 = 75;
+
 /// A store's failures, and the runs from which their examples can be read.
 pub struct Sorted {
     pub triage: Triage,
@@ -26,8 +29,8 @@ struct Group {
     runs: u64,
     /// What it follows from in all its runs so far.
     follows: Option<String>,
-    /// The kinds that have struck in all of them.
-    faults: Vec<String>,
+    /// In how many of them each kind has struck.
+    faults: BTreeMap<String, u64>,
     smallest: BTreeMap<Size, Arc<History>>,
 }
 
@@ -38,11 +41,13 @@ impl Group {
     fn add(&mut self, signature: &str, history: &Arc<History>, result: &RunResult) {
         let (cause, struck) = (result.consequences.get(signature), &result.tested.faults);
         if self.runs == 0 {
-            (self.follows, self.faults) = (cause.cloned(), struck.iter().cloned().collect());
+            self.follows = cause.cloned();
         }
         self.runs += 1;
         self.follows.take_if(|follows| Some(&*follows) != cause);
-        self.faults.retain(|kind| struck.contains(kind));
+        for kind in struck {
+            *entry(&mut self.faults, kind) += 1;
+        }
         if matches!(history.state(), State::Finished(_)) {
             let size =
                 (result.failures[0] != signature, struck.len(), result.cpu_us, result.digest);
@@ -52,6 +57,23 @@ impl Group {
             }
         }
     }
+}
+
+/// Returns the kinds that struck in most of the `group`'s runs. The first set those runs apart the most from the
+/// others, of `all` the store's. `struck` counts the kinds in all of them.
+fn shared_faults(group: &Group, struck: &BTreeMap<String, u64>, all: u64) -> Vec<SharedFault> {
+    let others = all.saturating_sub(group.runs);
+    let common =
+        group.faults.iter().filter(|&(_, &runs)| runs * 100 >= group.runs * SHARED_PERCENT);
+    let mut shared = Vec::from_iter(common.map(|(kind, &runs)| SharedFault {
+        kind: kind.clone(),
+        in_its_runs: [runs, group.runs],
+        in_other_runs: [struck[kind].saturating_sub(runs), others],
+    }));
+    let share = |[part, whole]: [u64; 2]| part as f64 / whole.max(1) as f64;
+    let excess = |fault: &SharedFault| share(fault.in_its_runs) - share(fault.in_other_runs);
+    shared.sort_by(|left, right| excess(right).total_cmp(&excess(left)));
+    shared
 }
 
 impl Sorted {
@@ -81,13 +103,7 @@ impl Sorted {
             groups.extend(unmet.signatures().map(|signature| (signature, Group::default())));
         }
         let findings = groups.into_iter().map(|(signature, group)| {
-            let shared = group.faults.into_iter().map(|kind| SharedFault {
-                in_other_runs: [struck[&kind], triage.runs]
-                    .map(|runs| runs.saturating_sub(group.runs)),
-                kind,
-            });
-            let mut shared_faults = Vec::from_iter(shared);
-            shared_faults.sort_by_key(|fault| fault.in_other_runs);
+            let shared_faults = shared_faults(&group, &struck, triage.runs);
             let record = known.map(|known| known.record(&signature).cloned());
             let finding = Finding {
                 standing: record.as_ref().map(|record| match record {

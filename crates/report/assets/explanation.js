@@ -25,10 +25,13 @@ function oddsPlot({ odds, turning_point, conclusion, failure }) {
 
 function explanationSection(explanation) {
   const { steps, place, failure } = explanation;
+  const sampled = explanation.odds.filter((it) => it.runs > 0);
   return section("explanation", "When it went wrong",
     note("How often ", html("code", {}, harmless(failure.signature)), " happens", failure.host && ` on ${failure.host}`,
       explanation.odds_until_ns && ` by ${seconds(explanation.odds_until_ns)}`, ", with new faults and chaos from each time on."),
     oddsPlot(explanation),
+    sampled.length > 0 && note("Runs that failed: ", sampled.map((it) => `${it.failures} of ${it.runs} from ${seconds(it.at_ns)}`).join("; "), "."),
+    explanation.turning_point_runs > 0 && note(`The turning point rests on ${plural(explanation.turning_point_runs, "run")}.`),
     steps.length > 0 && table([
       ["Time", (step) => seconds(step.at_ns, 6), "number"],
       ["Host", ({ host }) => (hostNumbers.has(host) ? hostLink(hostNumbers.get(host)) : host)],

@@ -19,15 +19,16 @@ function findingBody(finding) {
     part(["The failure", host && ` on ${host}`, at_ns != null && ` at ${seconds(at_ns, 6)}`], text, () =>
       html("pre", {}, harmless(text), source_line && `\n  in the source: ${harmless(source_line)}`)),
     part("Shrunk", shrunk, () => [
-      note(`From ${shrunk.from} to ${shrunk.to}.`, !shrunk.is_finished && " Its time ran out, so less may do."),
+      note(`From ${shrunk.from} to ${shrunk.to}.`, !shrunk.is_finished && " The search was cut short, so less may do."),
       html("pre", {}, shrunk.faults.map(harmless).join("\n") || "It needs no fault."),
       html("details", {}, html("summary", {}, "The scenario, for ", html("code", {}, "tidelock run")), command(shrunk.scenario)),
     ]),
-    part("Faults in all its runs", shared_faults.length, () => table([
+    part("Faults that its runs share", shared_faults.length, () => table([
       ["Kind", (fault) => fault.kind],
-      ["Also in other runs", (fault) => share(fault.in_other_runs), "number"],
+      ["In its runs", (fault) => share(fault.in_its_runs), "number"],
+      ["In the other runs", (fault) => share(fault.in_other_runs), "number"],
     ], shared_faults, { first: 6 })),
-    part("The last faults before it, without delays", last_faults?.length, () => timedLines(last_faults, host)),
+    part("The last faults before it, without brief delays", last_faults?.length, () => timedLines(last_faults, host)),
     part("The last lines before it", last_lines?.length, () => timedLines(last_lines, host)),
     part("In other runs", finding.other_texts.length, () => finding.other_texts.map((other) => html("pre", {}, harmless(other)))),
     part("Its smallest run, which is the one shown", smallest, () => command(smallest.command)),

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
 use tidelock_untrusted::Escaped;
 
+/// The text has no more of a shrunk scenario's faults than this.
+const LISTED_FAULTS: usize = 20;
 const CUT_SHORT: &str = "failed: these runs ended at their first failure, so a known one may hide a new one\n  \
     `hunt --known` and `sweep --known` make runs that go on, in a new store\n";
 
@@ -33,7 +35,7 @@ pub struct Finding {
     pub known: Option<Record>,
     /// The signature of the failure from which it follows in all those runs.
     pub follows: Option<String>,
-    /// The kinds of fault that struck in all those runs, the most telling first.
+    /// The kinds of fault that struck in most of those runs, the most telling first.
     pub shared_faults: Vec<SharedFault>,
     pub smallest: Option<SmallestRun>,
     #[serde(flatten)]
@@ -76,7 +78,8 @@ pub struct NotSeen {
 #[derive(Serialize)]
 pub struct SharedFault {
     pub kind: String,
-    /// In how many of the runs without this failure it struck too, of how many.
+    /// In how many of the runs with this failure it struck, of how many; and the same for the runs without.
+    pub in_its_runs: [u64; 2],
     pub in_other_runs: [u64; 2],
 }
 
@@ -98,7 +101,7 @@ pub struct Example {
     pub text: String,
     pub source_line: Option<String>,
     pub last_lines: Vec<TimedLine>,
-    /// The last before the failure, without delays.
+    /// The last before the failure, without brief delays.
     pub last_faults: Vec<TimedLine>,
 }
 
@@ -131,6 +134,18 @@ impl Triage {
         let headings = self.findings.iter().map(|finding| finding.heading(self.runs));
         let all = headings.collect::<String>() + &self.absences();
         if self.not_seen.is_some() { all } else { String::new() }
+    }
+
+    /// Returns whole lines that say what each failure has been shrunk to.
+    pub fn shrunk_faults(&self) -> String {
+        let mut text = String::new();
+        for Finding { signature, shrunk, .. } in &self.findings {
+            if let Some(shrunk) = shrunk {
+                text += &format!("shrunk: {}\n", Escaped::field(signature));
+                text.extend(shrunk.lines().map(|line| format!("  {}\n", Escaped::field(line))));
+            }
+        }
+        text
     }
 
     /// Returns the lines about the known failures that no run had, and the numbers of all.
@@ -171,7 +186,7 @@ impl Finding {
             lines.extend(body);
         };
         add("follows from", &mut self.follows.iter().cloned());
-        add("faults in all its runs", &mut self.shared_faults.iter().map(ToString::to_string));
+        add("faults that its runs share", &mut self.shared_faults.iter().map(ToString::to_string));
         add("no example", &mut self.unread.iter().cloned());
         if let Some(example) = &self.example {
             let host = example.host.iter().map(|host| format!(" on {host}"));
@@ -186,15 +201,17 @@ impl Finding {
         }
         let other_lines = self.other_texts.iter().flat_map(|text| text.lines());
         add("other runs", &mut other_lines.map(Into::into));
-        if let Some(Shrunk { from, to, is_finished, faults, .. }) = &self.shrunk {
-            let end = if *is_finished { "" } else { ", when its time ran out" };
-            let sizes = [format!("from {from}"), format!("to   {to}{end}")];
-            add(
-                "shrunk",
-                &mut sizes.into_iter().chain(faults.iter().map(|fault| format!("- {fault}"))),
-            );
-        }
+        add("shrunk", &mut self.shrunk.iter().flat_map(Shrunk::lines));
         lines.into_iter().map(|line| line + "\n").collect()
+    }
+}
+
+impl Shrunk {
+    fn lines(&self) -> impl Iterator<Item = String> {
+        let end = if self.is_finished { "" } else { ", and the search was cut short" };
+        let sizes = [format!("from {}", self.from), format!("to   {}{end}", self.to)];
+        let faults = self.faults.iter().take(LISTED_FAULTS).map(|fault| format!("- {fault}"));
+        sizes.into_iter().chain(faults)
     }
 }
 
@@ -209,8 +226,8 @@ impl fmt::Display for Record {
 
 impl fmt::Display for SharedFault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [struck, others] = self.in_other_runs;
-        write!(f, "{}, which also struck in {struck} of the {others} other runs", self.kind)
+        let [[own, runs], [struck, others]] = [self.in_its_runs, self.in_other_runs];
+        write!(f, "{} in {own} of {runs}, and in {struck} of the {others} other runs", self.kind)
     }
 }
 

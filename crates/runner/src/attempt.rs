@@ -284,7 +284,7 @@ impl Run<'_> {
         let control = &mut |control: Control<'_>| self.simulator.control(control);
         let write_out = || strikes::written_out(scenario, resolved, draft, source);
         let sound_disk = SoundDisk::new(&draft.hosts, &write_out, control);
-        verdict::judge(evidence, sound_disk, self.options.lists_checkers_inputs)
+        verdict::judge(evidence, sound_disk, self.options)
     }
 
     fn publish(self, simulated: Simulated, verdict: Verdict) -> Result<Finished> {

@@ -29,8 +29,10 @@ pub struct RunEnd {
 }
 
 impl RunEnd {
-    pub fn of(world: World<'_>, hosts: &[HostSummary]) -> Self {
-        let early_end = hosts.iter().filter_map(|host| host.early_end).min();
+    /// The hosts were run no further than `until`.
+    pub fn of(world: World<'_>, hosts: &[HostSummary], until: Instant) -> Self {
+        let early_ends = hosts.iter().filter_map(|host| host.early_end);
+        let early_end = early_ends.chain([(until, EndReason::Failure)]).min();
         let early_end = early_end.filter(|&(at, _)| at < world.stop_time());
         let at = early_end.map_or(world.stop_time(), |(at, _)| at);
         let is_interrupted = matches!(early_end, Some((_, EndReason::Failure)))

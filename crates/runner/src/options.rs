@@ -20,6 +20,9 @@ pub struct Options {
     pub max_unpacked_hosts: Option<u64>,
     /// For a run that keeps no trace: attach its moments after this time.
     pub moments_since: Option<Instant>,
+    /// For a trial that only needs to see a failure: the run is cut short here, and judged as if a failure had ended it.
+    /// Unlike an earlier `stop_time`, that lets it share snapshots with whole runs. Its digest is no whole run's.
+    pub until: Instant,
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
@@ -49,7 +52,7 @@ impl Options {
             keeps_payloads: self.keeps_payloads,
             records_only_events: self.detail == Detail::VerdictOnly,
             starts_early: true,
-            until: Instant::NEVER,
+            until: self.until,
             keeps_interrupted: false,
             shows_accesses: false,
             notes_coverage: false,
@@ -82,6 +85,7 @@ impl Default for Options {
             pack_mode: PackMode::Never,
             max_unpacked_hosts: None,
             moments_since: None,
+            until: Instant::NEVER,
             keeps_payloads: false,
             uses_fast_path: true,
             uses_cpuid_faulting: true,

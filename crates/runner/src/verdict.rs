@@ -19,15 +19,15 @@ use crate::controls::SoundDisk;
 use crate::endings::RunEnd;
 use crate::findings::{self, Finding, Symptom};
 use crate::functions::Functions;
-use crate::{Result, endings, service};
+use crate::{Options, Result, endings, service};
 
 pub fn judge(
     evidence: &mut Evidence<'_>,
     mut sound_disk: SoundDisk<'_>,
-    lists_checkers_inputs: bool,
+    Options { lists_checkers_inputs, until, .. }: Options,
 ) -> Result<Verdict> {
     let (world, hosts) = (evidence.resolved.world(), &evidence.draft.hosts);
-    let (run_end, mut verdict) = (RunEnd::of(world, hosts), Verdict::default());
+    let (run_end, mut verdict) = (RunEnd::of(world, hosts, until), Verdict::default());
     verdict.tested.faults = crate::struck::kinds(evidence.resolved, hosts, run_end.at);
     let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
     findings.extend(make_checks(evidence, &run_end, lists_checkers_inputs, &mut verdict)?);

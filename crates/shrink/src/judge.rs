@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::Variant;
 
+use crate::race::Width;
 use crate::trials::{Manner, Trial, Trials};
 use crate::{Result, race};
 
@@ -53,27 +54,39 @@ impl<'a> Judge<'a> {
         self.control.is_some()
     }
 
+    /// A second call makes no run, since the trials are known by then.
     pub fn find_control(&mut self, whole: &Variant<'_>) -> Result<()> {
         let seeds: Vec<u64> = (0..=OTHER_SEEDS).map(|it| whole.seed.wrapping_add(it)).collect();
-        let found = race::first(&seeds, self.trials.launcher.jobs, |&seed, is_needless| {
-            let trial = self.run_control(whole, seed, whole.stop_time, is_needless);
-            trial.map(|trial| trial.map(|trial| (seed, trial)))
-        })?;
+        let found = race::first(
+            &seeds,
+            Width::growing(self.trials.launcher.jobs),
+            |&seed, is_needless| {
+                let trial = self.run_control(whole, seed, whole.stop_time, is_needless);
+                trial.map(|trial| trial.map(|trial| (seed, trial)))
+            },
+        )?;
         self.control = found.map(|(_, control)| control);
         self.talkers.extend(self.control.iter().flat_map(|(_, trial)| &trial.talkers));
         Ok(())
     }
 
-    /// The first of `variants` that can take the place of the one whose trial was `best`.
+    /// The first of `variants` that can take the place of the one whose trial was `best`. So many tries have just been
+    /// `in_vain`, and the more those are, the less is lost by trying many at once.
     pub fn first(
         &self,
         variants: &[Variant<'_>],
         proof: Proof,
         best: &Trial,
+        in_vain: usize,
     ) -> Result<Option<(usize, Arc<Trial>)>> {
-        race::first(variants, self.trials.launcher.jobs, |variant, is_needless| {
-            let manner =
-                Manner { save_at: variant.times_shared_with(variants), ..Manner::default() };
+        let launcher = self.trials.launcher;
+        let width = Width { at_first: 1 + in_vain / 2, at_most: launcher.jobs };
+        race::first(variants, width, |variant, is_needless| {
+            let manner = Manner {
+                save_at: variant.times_shared_with(variants),
+                more_workers: launcher.more_workers(variant.hosts.len(), launcher.jobs),
+                ..Manner::default()
+            };
             let trial = self.trials.run_as(variant, &manner, is_needless)?;
             let Some(trial) = trial.filter(|trial| trial.reproduces(&self.original)) else {
                 return Ok(None);

@@ -5,6 +5,7 @@
 //! still fails. Several of the list run at once, but the first *in the list* wins, so the result
 //! doesn't depend on how many do.
 
+mod budget;
 mod downsize;
 mod explain;
 mod judge;
@@ -15,15 +16,18 @@ mod trials;
 
 use std::io;
 
+pub use crate::budget::Budget;
 pub use crate::downsize::downsize;
-pub use crate::explain::{Budget, Conclusion, Explainer, Explanation, Odds, Place, Step};
-pub use crate::search::{Progress, Search};
+pub use crate::explain::{Conclusion, Explainer, Explanation, Odds, Place, Step};
+pub use crate::search::{Limits, Progress, Search};
 pub use crate::trials::{Cast, Launcher, Manner};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("interrupted")]
     Interrupted,
+    #[error("the core time is used up")]
+    OutOfTime,
     #[error("can't try a smaller scenario")]
     Io(#[from] io::Error),
     /// To count that as a pass would make the result depend on the machine.

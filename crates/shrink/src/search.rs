@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::Variant;
@@ -11,24 +12,39 @@ use tidelock_trace::Run;
 use crate::downsize::SMALL_HOSTS;
 use crate::judge::{Judge, Proof};
 use crate::trials::{Launcher, Trial, Trials};
-use crate::{Error, Result};
+use crate::{Budget, Error, Result};
 
 /// A list of variants is made this many at a time: each is a copy of the hosts and the faults.
 const BATCH: usize = 256;
 
 /// Up to so many faults, each can be tried by itself at little cost.
-const FEW_FAULTS: usize = 8;
+pub(crate) const FEW_FAULTS: usize = 8;
+/// Up to so many, leaving some out changes the timing of the rest so little that it beats thinning.
+const MANY_FAULTS: usize = 32;
 /// Thinning gives up after so many tries in a row that gain nothing.
 const THINNING_TRIES: usize = 64;
 /// If many faults are left in the end, it gets so many times as many.
 const LAST_THINNINGS: usize = 6;
 /// While there are many faults, they are first left out in no more parts than this.
 const COARSE_PARTS: usize = 8;
+/// The failure's last incidents are tried by themselves in these numbers, and then again under other seeds.
+const LAST_INCIDENTS: [usize; 4] = [1, 2, 4, 8];
+const SEEDS_FOR_LAST_INCIDENTS: u64 = 3;
+/// The control, the choice of the end and the run of the result cost about so many whole runs.
+const RUNS_TO_FINISH: u32 = 3;
 /// With other timing, the failure may come this much later.
 const PATIENCE: Span = Span::from_secs(5);
 
 /// Told of the best variant so far, and how many have been tried.
 pub type Progress<'a> = &'a dyn Fn(&Variant<'_>, usize);
+
+#[derive(Clone, Copy)]
+pub struct Limits<'a> {
+    pub tries: usize,
+    pub budget: Budget<'a>,
+    /// What a run of the whole scenario costs. One is kept back from the budget, for the caller to store the result.
+    pub run_cost: Duration,
+}
 
 /// A list of a variant's, from which parts are left out.
 struct List {
@@ -60,6 +76,10 @@ pub struct Search<'a, 'b> {
     /// Counted as if they ran one by one, so that a limit means the same for any number of jobs.
     tries: usize,
     max_tries: usize,
+    /// The tries since the last gain.
+    in_vain: usize,
+    limits: Limits<'b>,
+    is_out_of_time: bool,
     gains: usize,
     /// How many random parts of the faults have been drawn.
     thinnings: u64,
@@ -75,7 +95,7 @@ impl<'a, 'b> Search<'a, 'b> {
         original: &Run,
         signature: &str,
         launcher: Launcher<'b>,
-        max_tries: usize,
+        limits: Limits<'b>,
         progress: Progress<'b>,
     ) -> Result<Self> {
         let trials = Trials::new(launcher, original, signature)?;
@@ -86,7 +106,10 @@ impl<'a, 'b> Search<'a, 'b> {
             whole,
             best_trial: original,
             tries: 0,
-            max_tries,
+            max_tries: limits.tries,
+            in_vain: 0,
+            limits,
+            is_out_of_time: false,
             gains: 0,
             thinnings: 0,
             is_finished: false,
@@ -108,13 +131,34 @@ impl<'a, 'b> Search<'a, 'b> {
         self.tries
     }
 
+    pub fn is_out_of_time(&self) -> bool {
+        self.is_out_of_time
+    }
+
     pub fn run(&mut self) -> Result<()> {
+        self.within_budget(RUNS_TO_FINISH, Self::reduce)?;
+        self.within_budget(1, Self::choose_end)
+    }
+
+    /// Lets `step` go on until only the price of so many `runs` is left, or half of the budget if that is less.
+    fn within_budget(&mut self, runs: u32, step: fn(&mut Self) -> Result<()>) -> Result<()> {
+        let Limits { budget, run_cost, .. } = self.limits;
+        let core_time = budget.core_time - (run_cost * runs).min(budget.core_time / 2);
+        self.judge.trials.budget = Some(Budget { core_time, ..budget });
+        match step(self) {
+            Err(Error::OutOfTime) => self.is_out_of_time = true,
+            ended => ended?,
+        }
+        Ok(())
+    }
+
+    /// The steps that gain the most come first, since the budget may end at any time.
+    fn reduce(&mut self) -> Result<()> {
         self.cut_time()?;
         let is_in_doubt = self.gains == 0 && self.tries < self.max_tries;
         if is_in_doubt && self.adopt_first(vec![self.best.clone()], Proof::Signature)?.is_none() {
             return Err(Error::NotReproduced(self.judge.trials.signature.clone()));
         }
-        self.judge.find_control(&self.whole)?;
         self.cut_deep()?;
         loop {
             let gains = self.gains;
@@ -122,6 +166,7 @@ impl<'a, 'b> Search<'a, 'b> {
             self.leave_out(FAULTS, usize::MAX)?;
             while self.adopt_first(self.best.with_stall_merged(), Proof::Signature)?.is_some() {}
             self.bring_faults_forward()?;
+            self.judge.find_control(&self.whole)?;
             self.leave_out(HOSTS, usize::MAX)?;
             self.simplify_faults()?;
             if self.gains == gains && !self.try_luck()? {
@@ -132,7 +177,7 @@ impl<'a, 'b> Search<'a, 'b> {
         if merged.faults.len() < self.best.faults.len() {
             self.adopt_first(vec![merged], Proof::Signature)?;
         }
-        self.choose_end()
+        Ok(())
     }
 
     /// Moves to the first variant that gives the proof, and returns its place.
@@ -142,7 +187,8 @@ impl<'a, 'b> Search<'a, 'b> {
         proof: Proof,
     ) -> Result<Option<usize>> {
         variants.truncate(self.max_tries - self.tries);
-        let first = self.judge.first(&variants, proof, &self.best_trial)?;
+        let first = self.judge.first(&variants, proof, &self.best_trial, self.in_vain)?;
+        self.in_vain = if first.is_some() { 0 } else { self.in_vain + variants.len() };
         self.tries += first.as_ref().map_or(variants.len(), |(place, _)| place + 1);
         let place = first.map(|(place, trial)| {
             (self.best, self.best_trial) = (variants.swap_remove(place), trial);
@@ -172,6 +218,7 @@ impl<'a, 'b> Search<'a, 'b> {
     /// The earliest end that keeps the whole quiet period, and that a correct program can meet, as
     /// far as the control shows. These few trials are needed however many tries are left.
     fn choose_end(&mut self) -> Result<()> {
+        self.judge.find_control(&self.whole)?;
         let (longest, failed_at) = (self.best.with_all_time(), self.best_trial.failed_at());
         let is_at_end = failed_at >= longest.stop_time;
         let failed_s = if is_at_end { 0 } else { (failed_at - Instant::ZERO).as_secs() };
@@ -192,7 +239,7 @@ impl<'a, 'b> Search<'a, 'b> {
         for (mut variants, proof) in
             [(shorter, Proof::EnoughTime), (vec![longest], Proof::Signature)]
         {
-            if let Some((place, _)) = self.judge.first(&variants, proof, &self.best_trial)? {
+            if let Some((place, _)) = self.judge.first(&variants, proof, &self.best_trial, 0)? {
                 (self.best, self.is_finished) = (variants.swap_remove(place), true);
                 return Ok(());
             }
@@ -240,9 +287,10 @@ impl<'a, 'b> Search<'a, 'b> {
     }
 
     /// Leaving out the last faults changes nothing before them, so this takes no luck, and bisection will do.
+    /// Its last steps would each gain little, and cost nearly a whole run.
     fn cut_last_faults(&mut self) -> Result<()> {
         let (mut too_few, mut enough) = (0, self.best.faults.len());
-        while enough - too_few > 1 && self.tries < self.max_tries {
+        while enough - too_few > (enough / COARSE_PARTS).max(1) && self.tries < self.max_tries {
             let count = too_few.midpoint(enough);
             let variant = self.best.with_faults(|place, _| place < count);
             match self.adopt_first(vec![variant], Proof::Signature)? {
@@ -257,13 +305,9 @@ impl<'a, 'b> Search<'a, 'b> {
     /// tries its luck with random parts of the faults, half of them under other seeds. Returns whether it gained.
     fn thin(&mut self) -> Result<bool> {
         let count = self.best.faults.len();
-        let thinned = |number| {
-            let mut variant = self.best.thinned(number);
-            variant.stop_time = self.whole.stop_time.min(variant.stop_time + PATIENCE);
-            variant
-        };
         let numbers = self.thinnings..self.thinnings + 4 * THINNING_TRIES as u64;
         self.thinnings = numbers.end;
+        let thinned = |number| self.with_patience(self.best.thinned(number));
         let is_smaller =
             |variant: &Variant<'_>| (1..=count * 7 / 8).contains(&variant.faults.len());
         let variants = numbers.map(thinned).filter(is_smaller).take(THINNING_TRIES).collect();
@@ -282,12 +326,38 @@ impl<'a, 'b> Search<'a, 'b> {
         Ok(false)
     }
 
-    /// Takes many faults down to a few, by steps that each cut much.
+    /// A real cluster mostly fails because of the last few things that chaos did to it. Whether those do it again depends
+    /// on luck, such as who the leader is, so other seeds are tried too.
+    fn keep_last_incidents(&mut self) -> Result<()> {
+        if self.best.faults.len() <= FEW_FAULTS || self.best.hosts.len() > SMALL_HOSTS {
+            return Ok(());
+        }
+        let failed_at = self.best_trial.failed_at();
+        let mut few =
+            Vec::from(LAST_INCIDENTS.map(|count| self.best.with_last_incidents(count, failed_at)));
+        few.dedup_by_key(|variant| variant.faults.len());
+        few.retain(|variant| (1..=self.best.faults.len() / 2).contains(&variant.faults.len()));
+        let under = |seed: u64| few.iter().map(move |variant| (variant, seed));
+        let seeds = (0..SEEDS_FOR_LAST_INCIDENTS).map(|more| self.best.seed.wrapping_add(more));
+        let variants = seeds
+            .flat_map(under)
+            .map(|(variant, seed)| self.with_patience(variant.with_seed(seed)));
+        self.adopt_first(variants.collect(), Proof::FaultMatters)?;
+        self.cut_time()
+    }
+
+    fn with_patience(&self, mut variant: Variant<'a>) -> Variant<'a> {
+        variant.stop_time = self.whole.stop_time.min(variant.stop_time + PATIENCE);
+        variant
+    }
+
+    /// Takes many faults down to a few dozen, by steps that each cut much.
     fn cut_deep(&mut self) -> Result<()> {
         let (mut patience, mut uncut) = (0, usize::MAX);
+        self.keep_last_incidents()?;
         // Many failures need no delay at all, and no luck.
         self.adopt_first(self.best.without_delays(), Proof::Signature)?;
-        while self.best.faults.len() > FEW_FAULTS && self.tries < self.max_tries {
+        while self.best.faults.len() > MANY_FAULTS && self.tries < self.max_tries {
             let count = self.best.faults.len();
             if count <= uncut / 4 {
                 self.cut_last_faults()?;

@@ -16,10 +16,12 @@ use tidelock_scenario::Variant;
 use tidelock_trace::{Digest, Failure, Manifest, Outcome, Run, layout};
 
 use crate::marks::Marks;
-use crate::{Error, Result};
+use crate::{Budget, Error, Result};
 
 /// Is added to the target's signature in a failure that has other marks.
 const LOOKALIKE: &str = ", in another way";
+/// With fewer hosts for each, more workers would mostly make a run dearer.
+const HOSTS_PER_WORKER: usize = 1000;
 const POLL: Duration = Duration::from_millis(2);
 /// The exit status for a scenario that isn't valid.
 const BAD_INPUT: i32 = 2;
@@ -34,7 +36,16 @@ pub struct Launcher<'a> {
     pub scratch: &'a Path,
     /// How many at once.
     pub jobs: usize,
+    /// How many of these all the runs may use together.
+    pub processors: usize,
     pub is_interrupted: &'a AtomicBool,
+}
+
+impl Launcher<'_> {
+    /// Returns how many more workers than one suit a run of so many `hosts`, if there are so many runs `at_once`.
+    pub(crate) fn more_workers(&self, hosts: usize, at_once: usize) -> usize {
+        hosts.div_ceil(HOSTS_PER_WORKER).min(self.processors / at_once.max(1)).saturating_sub(1)
+    }
 }
 
 /// How one variant is run. The child is given it as a file of JSON, with `--manner`.
@@ -46,6 +57,8 @@ pub struct Manner {
     pub more_workers: usize,
     /// Times before which other variants are likely to be the same.
     pub save_at: Vec<Instant>,
+    /// The run is cut short here, which shows no more than that it has failed by then.
+    pub until: Option<Instant>,
     pub snapshot_folder: Option<PathBuf>,
     pub cast: Option<Cast>,
 }
@@ -139,6 +152,8 @@ pub(crate) struct Trials<'a> {
     marks: Marks,
     /// How many valid scenarios have been run to their ends.
     pub made: AtomicU32,
+    /// Once this is used up, runs are ended with [`Error::OutOfTime`].
+    pub budget: Option<Budget<'a>>,
     /// By the hash of the scenario's text.
     known: Mutex<HashMap<Digest, Option<Arc<Trial>>>>,
 }
@@ -159,6 +174,7 @@ impl<'a> Trials<'a> {
             host: None,
             marks,
             made: AtomicU32::new(0),
+            budget: None,
             known: Mutex::default(),
         })
     }
@@ -221,7 +237,9 @@ impl<'a> Trials<'a> {
             Launched::Unconfined => Some(Arc::default()),
             Launched::Ran(trial) => Some(Arc::new(trial)),
         };
-        known().extend(is_plain.then(|| (key, trial.clone())));
+        let has_failed = trial.as_ref().is_some_and(|trial| trial.target.is_some());
+        let is_telling = is_plain && (manner.until.is_none() || has_failed);
+        known().extend(is_telling.then(|| (key, trial.clone())));
         Ok(trial)
     }
 
@@ -257,13 +275,18 @@ impl<'a> Trials<'a> {
 
     fn wait(&self, mut child: Child, is_needless: &dyn Fn() -> bool) -> Result<Option<ExitStatus>> {
         let is_interrupted = || self.launcher.is_interrupted.load(Ordering::Relaxed);
+        let is_out_of_time = || self.budget.is_some_and(|budget| budget.left().is_zero());
         let mut status = None;
-        while status.is_none() && !is_needless() && !is_interrupted() {
+        while status.is_none() && !is_needless() && !is_interrupted() && !is_out_of_time() {
             thread::sleep(POLL);
             status = child.try_wait()?;
         }
         child.kill()?;
         child.wait()?;
-        if is_interrupted() { Err(Error::Interrupted) } else { Ok(status) }
+        match status {
+            _ if is_interrupted() => Err(Error::Interrupted),
+            None if is_out_of_time() => Err(Error::OutOfTime),
+            status => Ok(status),
+        }
     }
 }

@@ -220,6 +220,12 @@ impl<'a> Variant<'a> {
             }))
     }
 
+    /// The entries of `faults`, each on one line.
+    pub fn faults_as_written(&self) -> Vec<String> {
+        let written = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
+        written.map(|fault| write::flow(&write::pruned(&fault, &[]))).collect()
+    }
+
     fn could_fail(&self, check: &crate::Check) -> bool {
         let Scenario { hosts, document, .. } = self.scenario;
         let mut left = check.hosts.iter().filter(|host| self.hosts.binary_search(host).is_ok());

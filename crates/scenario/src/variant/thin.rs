@@ -3,8 +3,10 @@
 //! In a real system, to leave out any early fault changes the timing of all that follows, and the failure comes
 //! again only by luck. A small cut then needs as much luck as a large one. So these cut much, each in another way.
 
-use tidelock_protocol::Span;
+use std::collections::BTreeSet;
+
 use tidelock_protocol::random::Random;
+use tidelock_protocol::{Instant, Span};
 
 use super::simplify::{DELAYS, by_time};
 use super::{DrawnFault, Variant};
@@ -43,6 +45,21 @@ impl Variant<'_> {
         if random.below(2) == 0 {
             variant.seed = 1 + random.below(1000);
         }
+        variant
+    }
+
+    /// Returns the variant with no brief delays, and of the other incidents only the last `count` that begin before
+    /// `failed_at`. Those come at fixed times, and as early as chaos could have had them, which makes a cheap try.
+    pub fn with_last_incidents(&self, count: usize, failed_at: Instant) -> Self {
+        let mut incidents = self.incidents();
+        let matters =
+            |drawn: &DrawnFault| drawn.start() < failed_at && !self.is_brief_delay(&drawn.fault);
+        incidents.retain(|incident| incident.iter().any(|&place| matters(&self.faults[place])));
+        let kept = BTreeSet::from_iter(incidents.into_iter().rev().take(count).flatten());
+        let mut variant =
+            self.with_faults(|place, drawn| kept.contains(&place) || drawn.installs());
+        variant.faults.iter_mut().for_each(DrawnFault::fix_in_time);
+        variant.move_strikes_earlier(4);
         variant
     }
 
@@ -91,8 +108,10 @@ impl DrawnFault {
         }
     }
 
+    /// A listed fault stays as it is, since it must also strike a fixed program, which may get there at another time.
     fn fix_in_time(&mut self) {
         match self.fault.kind {
+            _ if !self.is_of_chaos => {}
             kind if kind != FaultKind::Hold && DELAYS.contains(&kind) => self.loosen(),
             _ => self.fault = by_time(self),
         }

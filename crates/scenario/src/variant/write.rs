@@ -64,7 +64,7 @@ fn entries(map: &Map<String, Value>) -> Vec<(&String, &Value)> {
 }
 
 /// Returns `value` without the keys that say nothing. The keys in `above` lead to it.
-fn pruned(value: &Value, above: &[&str]) -> Value {
+pub fn pruned(value: &Value, above: &[&str]) -> Value {
     let entry = |(key, value): (&String, &Value)| {
         let value = pruned(value, &[above, &[key]].concat());
         says_something(above, key, &value).then(|| (key.clone(), value))

@@ -33,12 +33,19 @@ pub struct Excerpt {
 }
 
 impl Explainer<'_, '_> {
+    /// A failure at the end may be that something has not happened, which silent hosts would cause.
+    pub(super) fn suits_excerpt(&self) -> bool {
+        self.whole.hosts.len() >= MIN_HOSTS
+            && self.short_end < Instant::NEVER
+            && self.events.failing.is_some()
+    }
+
     /// Returns `None` if no excerpt could be made, or if each has led astray.
     pub(super) fn search_excerpts(&mut self) -> Result<Option<Narrowed>> {
         let hosts = self.whole.hosts.len();
-        // A failure at the end may be that something has not happened, which silent hosts would cause.
-        let is_suited = hosts >= MIN_HOSTS && self.short_end < Instant::NEVER;
-        let Some(failing) = self.events.failing.filter(|_| is_suited) else { return Ok(None) };
+        let Some(failing) = self.events.failing.filter(|_| self.suits_excerpt()) else {
+            return Ok(None);
+        };
         let within = [self.origin.max(earlier(self.latest, self.short_span())), self.latest];
         let suspects = self.aside(|this| this.events.suspects(within[0], within[1], true))?;
         let arrivals = suspects.iter().filter(|suspect| suspect.event.host == failing);
@@ -52,7 +59,8 @@ impl Explainer<'_, '_> {
             let excerpt = self.excerpt.take();
             let Some(found) = found.transpose()? else { break };
             if found.conclusion == Conclusion::Shown || self.runs_left() == 0 {
-                self.found.excerpt_hosts = excerpt.map(|excerpt| excerpt.cast.len());
+                self.found.excerpt_hosts = excerpt.as_ref().map(|excerpt| excerpt.cast.len());
+                self.found_in = excerpt;
                 return Ok(Some(found));
             }
             // The cast can't do without what this host sent last.
@@ -80,6 +88,10 @@ impl Explainer<'_, '_> {
 }
 
 impl Excerpt {
+    pub fn has(&self, host: HostId) -> bool {
+        self.cast.binary_search(&host).is_ok()
+    }
+
     /// Writes the packets that were sent before `at` to `file`.
     pub fn until(&self, at: Instant, file: &NamedTempFile) -> Result<Cast> {
         let later =

@@ -6,11 +6,12 @@
 //! knows nothing of the programs, and costs one run a step.
 //!
 //! Those runs end soon after the failure, so they only lead the way. What is claimed rests on three runs
-//! of full length: the future from just before the event, and those from just after it with and without
+//! of all hosts: the future from just before the event, and those from just after it with and without
 //! the hold. The hold is a fault too, and may set off the same bug by itself.
 
 mod events;
 mod excerpt;
+mod found;
 mod reading;
 mod runs;
 mod suspects;
@@ -18,19 +19,20 @@ mod suspects;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::Variant;
 use tidelock_trace::{Failure, Run, Stored, layout};
 
 use self::events::Events;
 use self::excerpt::Excerpt;
+pub use self::found::{Conclusion, Explanation, Odds, Place, Step};
 use self::runs::Aside;
-pub use self::runs::Budget;
 use self::suspects::Suspect;
+use crate::search::FEW_FAULTS;
 use crate::trials::{Launcher, Trial, Trials};
-use crate::{Error, Result, race};
+use crate::{Budget, Error, Result, race};
 
 /// Long enough to undo an order that chaos has made with its longest usual delay.
 const HOLD: Span = Span::from_secs(1);
@@ -45,71 +47,14 @@ const LEADS_MS: [u64; 5] = [4000, 1000, 250, 50, 0];
 const MAX_SAMPLES: u32 = 32;
 /// Bisection runs ahead only while that wastes little: at most one in so many of the runs that are left.
 const AHEAD_SHARE: usize = 16;
+/// With fewer runs than this, each of the odds would rest on a handful.
+const RUNS_FOR_ODDS: u32 = 64;
+/// Shrinking gains little with fewer runs than this.
+const RUNS_FOR_SHRINKING: u32 = 16;
 const INSTANT: Span = Span::from_nanos(1);
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Explanation {
-    pub conclusion: Conclusion,
-    /// The last moment at which the run could still have gone well lies between these times. Unless
-    /// that is [`Conclusion::Shown`], they are only the likeliest.
-    pub turning_point: Option<[Instant; 2]>,
-    /// What happened at that moment, and what led there, in order of time.
-    pub steps: Vec<Step>,
-    /// Time ran out in the search for the last fault that the failure needs.
-    #[serde(default)]
-    pub may_lack_fault: bool,
-    /// Where to put a debugger. Unless a step there is needed, it is only the likeliest place.
-    pub place: Option<Place>,
-    pub odds: Vec<Odds>,
-    /// The runs for the odds end at this time.
-    pub odds_until_ns: Instant,
-    pub runs: u32,
-    /// How many hosts the excerpt had in which the turning point was found.
-    #[serde(default)]
-    pub excerpt_hosts: Option<usize>,
-    /// So many of those read files that the run didn't list, and were counted as going well.
-    pub unconfined_runs: u32,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Conclusion {
-    /// The future from the turning point goes well to its end, and those from the next instant fail.
-    Shown,
-    #[default]
-    OutOfTime,
-    /// The future from the turning point lacks the failure, but went wrong in another way.
-    OtherFailure,
-    /// The future from the instant after the likeliest event doesn't fail either.
-    NoEvent,
-    /// Every future that was tried has the failure.
-    NoRescue,
-    /// The run has no fault and no packet that a future could change.
-    NothingToTry,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Step {
-    pub at_ns: Instant,
-    pub host: String,
-    pub text: String,
-    /// Whether a run has shown that the failure needs it. Otherwise it only went on there and then.
-    pub is_needed: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Place {
-    pub at_ns: Instant,
-    pub host: String,
-}
-
-/// Of so many runs that got new faults and chaos from this time on, so many failed.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Odds {
-    pub at_ns: Instant,
-    pub runs: u32,
-    pub failures: u32,
-}
+/// Is told how many runs there have been, and the host and the time of the likeliest event so far.
+pub type Progress<'a> = &'a dyn Fn(u32, Option<(&str, Instant)>);
 
 pub struct Explainer<'a, 'b> {
     run: &'b Run,
@@ -129,7 +74,13 @@ pub struct Explainer<'a, 'b> {
     aside: Aside,
     /// While there is one, bisection uses it in place of the whole.
     excerpt: Option<Rc<Excerpt>>,
-    has_failed_again: bool,
+    /// The one in which the turning point was found.
+    found_in: Option<Rc<Excerpt>>,
+    /// The times that the search for the turning point has left so far, and its likeliest event.
+    likeliest: Option<([Instant; 2], Suspect)>,
+    progress: Progress<'b>,
+    /// When the failure came in the latest trial that had it.
+    last_failed_at: Option<Instant>,
     /// How many futures have been drawn for each of the odds.
     rounds: u32,
     found: Explanation,
@@ -159,6 +110,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
         failure: &Failure,
         launcher: Launcher<'b>,
         budget: Budget<'b>,
+        progress: Progress<'b>,
     ) -> Result<Self> {
         let mut trials = Trials::of(launcher, run, failure)?;
         // Under chaos, some other host fails in almost any future.
@@ -191,13 +143,40 @@ impl<'a, 'b> Explainer<'a, 'b> {
             budget,
             aside: Aside::default(),
             excerpt: None,
-            has_failed_again: false,
+            found_in: None,
+            likeliest: None,
+            progress,
+            last_failed_at: None,
             rounds: 0,
             found: Explanation::default(),
         })
     }
 
+    /// Returns whether the budget buys enough runs at `run_cost` to shrink this one, and too few to explain it as it is.
+    pub fn is_better_shrunk(&self, run_cost: Duration) -> bool {
+        let runs = self.budget.left().div_duration_f64(run_cost) as u32;
+        let can_shrink = self.whole.scenario().has_chaos() || self.whole.faults.len() > FEW_FAULTS;
+        can_shrink && !self.suits_excerpt() && (RUNS_FOR_SHRINKING..RUNS_FOR_ODDS).contains(&runs)
+    }
+
+    /// After Ctrl-C it returns the best so far.
     pub fn explain(mut self) -> Result<Explanation> {
+        match self.investigate() {
+            Err(Error::Interrupted) => {
+                (self.found.is_interrupted, self.found.may_lack_fault) = (true, true);
+                if let (None, Some((between, suspect))) = (&self.found.place, self.likeliest) {
+                    let conclusion = self.found.conclusion;
+                    self.found_in = None;
+                    self.settle(Narrowed { conclusion, between, suspects: vec![suspect] })?;
+                }
+            }
+            ended => ended?,
+        }
+        self.found.steps = self.events.into_steps();
+        Ok(self.found)
+    }
+
+    fn investigate(&mut self) -> Result<()> {
         let first = self.find_turning_point()?;
         let mut narrowed = self.confirm(Future::Held, first)?;
         let is_first_shown = narrowed.conclusion == Conclusion::Shown;
@@ -207,35 +186,47 @@ impl<'a, 'b> Explainer<'a, 'b> {
                 narrowed = self.confirm(Future::Calm, last_fault)?;
             }
         }
-        if !self.has_failed_again && self.runs_left() > 0 {
+        if self.last_failed_at.is_none() && self.runs_left() > 0 {
             let trial = self.run_once(&self.whole.clone(), None)?;
             if !has_failure(&trial) {
-                return Err(Error::NotReproduced(self.trials.signature));
+                return Err(Error::NotReproduced(self.trials.signature.clone()));
             }
         }
-        let Narrowed { conclusion, between, mut suspects } = narrowed;
-        self.found.conclusion = conclusion;
-        let is_shown = conclusion == Conclusion::Shown;
-        if is_shown {
-            self.acquit_strikes(&mut suspects, between[0])?;
+        self.found.conclusion = narrowed.conclusion;
+        if narrowed.conclusion == Conclusion::Shown {
+            self.acquit_strikes(&mut narrowed.suspects, narrowed.between[0])?;
         }
-        let by_weight = |left: &&Suspect, right: &&Suspect| left.weight.total_cmp(&right.weight);
-        if let Some(likeliest) = suspects.iter().max_by(by_weight)
-            && let Some(felt) = self.events.describe(&likeliest.event, is_shown)?
+        let is_strike = |suspect: &Suspect| suspect.event.kind == suspects::Kind::Strike;
+        let lacks_fault = is_first_shown && !narrowed.suspects.iter().all(is_strike);
+        let end = narrowed.between[1];
+        self.settle(narrowed)?;
+        if self.is_dear() {
+            self.found.may_lack_fault |= lacks_fault;
+            return Ok(());
+        }
+        self.sample_odds(end, 2)?;
+        if lacks_fault {
+            let runs = self.found.runs;
+            self.find_last_fault(end)?;
+            self.found.last_fault_runs = self.found.runs - runs;
+        }
+        self.sample_odds(end, MAX_SAMPLES)
+    }
+
+    /// Notes the turning point, what happened there, and where that was felt.
+    fn settle(&mut self, Narrowed { conclusion, between, suspects }: Narrowed) -> Result<()> {
+        self.note_doubt(&suspects);
+        let is_narrowed = !suspects.is_empty() || between != [self.origin, self.latest];
+        self.found.turning_point = is_narrowed.then_some(between);
+        self.found.turning_point_runs = self.found.runs;
+        if let Some(likeliest) = suspects::likeliest(&suspects)
+            && let Some(felt) =
+                self.events.describe(&likeliest.event, conclusion == Conclusion::Shown)?
         {
             let read = felt.packet.as_ref().map_or(Ok(None), |packet| self.when_read(packet))?;
             self.found.place = Some(self.events.describe_wait(&felt, read, likeliest.event.at)?);
         }
-        let is_narrowed = !suspects.is_empty() || between != [self.origin, self.latest];
-        self.found.turning_point = is_narrowed.then_some(between);
-        let end = between[1];
-        self.sample_odds(end, 2)?;
-        if is_first_shown {
-            self.find_last_fault(end)?;
-        }
-        self.sample_odds(end, MAX_SAMPLES)?;
-        self.found.steps = self.events.into_steps();
-        Ok(self.found)
+        Ok(())
     }
 
     /// No bisection parts a strike from a packet of the same instant, `at`. This leaves only the packets among the
@@ -273,7 +264,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
             if !self.may_run(&self.future(future, &self.whole, after)) {
                 return Ok(Narrowed { conclusion: Conclusion::OutOfTime, ..found });
             }
-            if has_failure(&self.run_once(&self.future(future, &self.whole, after), None)?) {
+            if self.fails(&self.future(future, &self.whole, after))? {
                 break;
             }
             found = self.search(future, [after, self.latest.max(after)])?;
@@ -332,7 +323,10 @@ impl<'a, 'b> Explainer<'a, 'b> {
             } else {
                 let proofs = [(future, at), (Future::Calm, after), (future, after)];
                 let proofs = proofs.map(|(future, at)| self.future(future, &self.whole, at));
-                self.run_ahead(&proofs[..if future == Future::Held { 3 } else { 2 }], at)?;
+                // In a large run, those that are to fail gain more from ending early than from running at once.
+                if self.excerpt.is_none() {
+                    self.run_ahead(&proofs[..if future == Future::Held { 3 } else { 2 }], at)?;
+                }
                 let rescue = self.run_once(&proofs[0], Some(at))?;
                 if has_failure(&rescue) && self.excerpt.is_some() {
                     return Ok(Narrowed { conclusion: Conclusion::OutOfTime, between, suspects });
@@ -362,7 +356,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
             Conclusion::OtherFailure
         } else if !self.may_run(&self.future(future, &self.whole, after)) {
             Conclusion::OutOfTime
-        } else if has_failure(&self.run_once(&self.future(future, &self.whole, after), None)?) {
+        } else if self.fails(&self.future(future, &self.whole, after))? {
             Conclusion::Shown
         } else {
             Conclusion::NoEvent
@@ -386,6 +380,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
             None => self.aside(|this| this.events.suspects(rescued, doomed, counts_packets))?,
         };
         let (mut left, mut known_steps) = (&suspects[..], 0);
+        self.note_doubt(left);
         while let Some(middle) =
             suspects::middle(left).filter(|_| known_steps > 0 || self.may_bisect())
         {
@@ -401,6 +396,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
             known_steps = known_steps.saturating_sub(1);
             let (first, second) = left.split_at(middle);
             left = if self.fails_soon(future, second[0].event.at)? { first } else { second };
+            self.note_doubt(left);
         }
         let ends = left.first().zip(left.last());
         let between = ends.map(|(first, last)| [first.event.at, last.event.at + INSTANT]);

@@ -2,13 +2,14 @@
 //! several times in a row. No record ties a call to a packet, so a run without that packet shows which call it was.
 
 use linux_raw_sys::general as linux;
+use tempfile::NamedTempFile;
 use tidelock_protocol::record::{DataHash, Record, Returned};
 use tidelock_protocol::{HostId, Instant};
 use tidelock_trace::{Filter, Journey, Run};
 
 use super::{Explainer, INSTANT, earlier};
 use crate::Result;
-use crate::trials::Launched;
+use crate::trials::{Launched, Manner};
 
 /// These only tell that something can be read.
 const WAITS: [u32; 7] = [
@@ -46,14 +47,27 @@ impl Explainer<'_, '_> {
     pub(super) fn when_read(&mut self, packet: &Journey) -> Result<Option<Instant>> {
         let ports = packet.headers().map(|it| [it.source.port(), it.destination.port()]);
         // The higher one is likelier to be this connection's alone.
-        let port = ports.into_iter().flatten().max().filter(|_| self.runs_left() > 0);
+        let port = ports.into_iter().flatten().max();
+        // The receiver's calls go as in the whole run until the first that differs, and no later one counts.
+        let excerpt = self.found_in.clone().filter(|excerpt| excerpt.has(packet.destination));
+        let port = port
+            .filter(|_| self.runs_left() > 0 || excerpt.is_some() && !self.budget.left().is_zero());
         let (Some(down), Some(port @ 1..)) = (packet.down, port) else { return Ok(None) };
         let (host, failed_at) = (packet.destination, self.failed_at);
         let answers = |run: &Run| answers(run, host, [down.end, failed_at]);
+        let file = NamedTempFile::new_in(self.trials.launcher.scratch)?;
+        let manner = match &excerpt {
+            Some(excerpt) => {
+                let cast = Some(excerpt.until(Instant::NEVER, &file)?);
+                Manner { is_screened: true, cast, ..Manner::default() }
+            }
+            None => self.manner(1, None),
+        };
         for end in [failed_at + INSTANT, Instant::NEVER] {
             let short = self.whole.ending_by(end);
             let deaf = short.deaf_to(host, port, earlier(down.end, INSTANT), self.origin);
-            match self.trials.launch(deaf.text(), &self.manner(1, None), &|| false, answers)? {
+            let launch = |this: &Self| this.trials.launch(deaf.text(), &manner, &|| false, answers);
+            match if excerpt.is_some() { self.aside(launch) } else { launch(self) }? {
                 Launched::Invalid => {}
                 Launched::Unconfined | Launched::Needless => break,
                 Launched::Ran(without) => {

@@ -5,21 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tempfile::NamedTempFile;
-use tidelock_protocol::Instant;
+use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::Variant;
 
-use super::{Explainer, has_failure};
+use super::suspects::{self, Suspect};
+use super::{Explainer, INSTANT, RUNS_FOR_ODDS, has_failure};
 use crate::trials::{Manner, Trial};
 use crate::{Result, race};
 
-/// With fewer hosts for each, more workers would mostly make a run dearer.
-const HOSTS_PER_WORKER: usize = 1000;
-
-pub struct Budget<'a> {
-    pub core_time: Duration,
-    /// Is told how many runs there have been, and returns the processor time that has been used.
-    pub spent: &'a dyn Fn(u32) -> Duration,
-}
+/// A whole run that is expected to fail is cut short so long after the latest trial did.
+const MARGIN: Span = Span::from_millis(500);
 
 /// What has not gone into whole runs, and so says nothing of their cost.
 #[derive(Default)]
@@ -32,11 +27,28 @@ pub struct Aside {
 
 impl<'a> Explainer<'a, '_> {
     fn spent(&self) -> Duration {
-        (self.budget.spent)(self.found.runs)
+        (self.budget.spent)()
+    }
+
+    /// Returns whether runs are too dear for the odds and for the last fault, which take dozens.
+    pub(super) fn is_dear(&self) -> bool {
+        self.found_in.is_some() && self.runs_left() < RUNS_FOR_ODDS
+    }
+
+    /// Notes what is still in doubt, in case the search goes no further.
+    pub(super) fn note_doubt(&mut self, suspects: &[Suspect]) {
+        if self.found.turning_point.is_none() {
+            let ends = suspects.first().zip(suspects.last());
+            let between = ends.map(|(first, last)| [first.event.at, last.event.at + INSTANT]);
+            self.likeliest = between.zip(suspects::likeliest(suspects).copied());
+        }
     }
 
     /// How many more whole runs can be afforded. The first always can.
     pub(super) fn runs_left(&self) -> u32 {
+        if self.trials.launcher.is_interrupted.load(Relaxed) {
+            return 0;
+        }
         let (spent, runs) = (self.spent(), self.trials.made.load(Relaxed) - self.aside.runs);
         let Some(mean) = spent.saturating_sub(self.aside.time).checked_div(runs) else { return 1 };
         // Some runs cost more than the mean, so budget for half a run is kept back.
@@ -66,11 +78,9 @@ impl<'a> Explainer<'a, '_> {
 
     /// For one of so many runs `at_once`, which is the explained run until it `departs`.
     pub(super) fn manner(&self, at_once: usize, departs: Option<Instant>) -> Manner {
-        let wanted = self.whole.hosts.len().div_ceil(HOSTS_PER_WORKER);
-        let workers = wanted.min(self.trials.launcher.jobs / at_once.max(1)).max(1);
         Manner {
             is_screened: true,
-            more_workers: workers - 1,
+            more_workers: self.trials.launcher.more_workers(self.whole.hosts.len(), at_once),
             save_at: Vec::from_iter(departs),
             ..Manner::default()
         }
@@ -87,7 +97,21 @@ impl<'a> Explainer<'a, '_> {
         Ok(trial)
     }
 
-    /// The same for a step of a bisection, which is made in the excerpt if there is one.
+    /// Returns whether the whole run of `variant` has the failure. If it is expected to, it need not go on after that.
+    pub(super) fn fails(&mut self, variant: &Variant<'_>) -> Result<bool> {
+        let until = self.last_failed_at.map(|at| at.max(self.failed_at) + MARGIN);
+        if until.is_some_and(|until| until < variant.stop_time) && !self.trials.knows(variant) {
+            let manner = Manner { until, ..self.manner(1, None) };
+            let trial = self.trials.run_as(variant, &manner, &|| false)?;
+            if has_failure(&trial) {
+                self.count(&trial);
+                return Ok(true);
+            }
+        }
+        Ok(has_failure(&self.run_once(variant, None)?))
+    }
+
+    /// The same as [`Self::run_once`] for a step of a bisection, which is made in the excerpt if there is one.
     pub(super) fn run_step(
         &mut self,
         future: &Variant<'_>,
@@ -103,6 +127,7 @@ impl<'a> Explainer<'a, '_> {
                 &|| false,
             )
         })?;
+        self.found.excerpt_runs += u32::from(trial.is_some());
         self.count(&trial);
         Ok(trial)
     }
@@ -122,6 +147,13 @@ impl<'a> Explainer<'a, '_> {
         self.found.runs += u32::from(trial.is_some());
         self.found.unconfined_runs +=
             u32::from(trial.as_ref().is_some_and(|trial| !trial.is_confined));
-        self.has_failed_again |= has_failure(trial);
+        if let Some(trial) = trial.as_ref().filter(|_| has_failure(trial)) {
+            self.last_failed_at = Some(trial.failed_at());
+        }
+        let likeliest = self.likeliest.map(|(_, suspect)| suspect.event);
+        (self.progress)(
+            self.found.runs,
+            likeliest.map(|event| (self.run.name(event.host), event.at)),
+        );
     }
 }

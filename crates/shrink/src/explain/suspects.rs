@@ -147,6 +147,10 @@ fn follow(events: &[Event], hosts: usize, failing: Option<HostId>) -> Vec<f64> {
     weights
 }
 
+pub fn likeliest(suspects: &[Suspect]) -> Option<&Suspect> {
+    suspects.iter().max_by(|left, right| left.weight.total_cmp(&right.weight))
+}
+
 /// Where to divide `suspects` into two parts of about equal weight. Events of one time stay together,
 /// so there is no such place if all have the same time.
 pub fn middle(suspects: &[Suspect]) -> Option<usize> {

@@ -1,23 +1,26 @@
 mod before;
+mod shrink_new;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use regex::Regex;
 use tidelock_hunt::{FreshSeeds, Goal, Known, Like, Search, Strategy, Tally, budget};
 use tidelock_report::triage::Triage;
 use tidelock_scenario::{Course, Scenario, stops_at_first_failure};
-use tidelock_sweep::{Policy, Proposal, Settled, Submitter};
+use tidelock_sweep::{History, Policy, Proposal, Settled, Submitter, Sweep};
 
 use self::before::Trials;
+use self::shrink_new::Shrinker;
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::triage::triage;
 use crate::sweeping::{
-    Junit, KnownFailures, Runs, SessionOptions, VARIABLES, log_warnings, unless_refused,
+    Junit, KnownFailures, SessionOptions, VARIABLES, log_warnings, unless_refused,
     until_interrupted,
 };
 
@@ -67,6 +70,9 @@ pub struct Hunt {
     /// Check a fix: try this failing run's kind of chaos on the programs as they are now
     #[arg(long, value_name = "RUN")]
     like: Option<PathBuf>,
+    /// Spend this share of the core time, such as 20%, on shrinking each new failure. `report` shows the results
+    #[arg(long, value_name = "PERCENT", conflicts_with = "like", value_parser = share)]
+    shrink: Option<f64>,
     /// Of the search. Its fresh seeds are those after N million
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
@@ -83,6 +89,23 @@ Examples:
   tidelock hunt db.yaml --store db.store --core-time 1h
   tidelock hunt db.yaml --store night.store --core-time 8h --keep-going --known known.yaml
   tidelock hunt db.yaml --like db-41.run --store fixed.store";
+
+fn share(text: &str) -> std::result::Result<f64, &'static str> {
+    let percent = text.strip_suffix('%').and_then(|number| number.parse::<f64>().ok());
+    let percent = percent.filter(|&percent| 0.0 < percent && percent < 100.0);
+    percent.map(|percent| percent / 100.0).ok_or("write a share between 0% and 100%, such as 20%")
+}
+
+/// What a hunt leaves when it has made its last run.
+struct Ended {
+    exit: Exit,
+    tally: Tally,
+    triage: Triage,
+    sweep: Sweep,
+    runs: Vec<Arc<History>>,
+    /// Those of the store as a whole.
+    problems: Vec<String>,
+}
 
 impl Hunt {
     pub fn execute(self) -> Result<Exit> {
@@ -104,11 +127,26 @@ impl Hunt {
         if self.branches {
             note(KEEPS_GENERATORS);
         }
+        let path = scenario.absolute_path();
+        let to_shrink = self
+            .shrink
+            .map(|_| Scenario::parse(scenario.text(), &path, scenario.side_files()))
+            .transpose()?;
         let proposal = self.session.propose(scenario, search.choice())?;
-        let (exit, tally, triage) =
-            until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
+        let mut ended = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
+        if let Some(scenario) = &to_shrink {
+            let (address, jobs) = (self.session.address(), self.session.worker.jobs());
+            Shrinker { scenario, address, jobs }
+                .shrink_new(&mut ended.triage, self.time_for_shrinking())?;
+        }
+        self.write_junit(&ended)?;
+        let Ended { exit, tally, triage, .. } = ended;
         let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");
-        conclude(exit, tally.summary(&triage.comparison()) + others.unwrap_or_default())
+        conclude(
+            exit,
+            tally.summary(&(triage.shrunk_faults() + &triage.comparison()))
+                + others.unwrap_or_default(),
+        )
     }
 
     fn check_fix(&self, mut scenario: Scenario, run: &Path, mut known: Known) -> Result<Exit> {
@@ -144,7 +182,9 @@ impl Hunt {
         let shares_start = proposal.fork().is_some();
         let before = if is_same_test && !shares_start { old_programs.measure()? } else { None };
 
-        let (exit, tally, triage) = until_interrupted(self.hunt(&proposal, goal, like))?;
+        let ended = until_interrupted(self.hunt(&proposal, goal, like))?;
+        self.write_junit(&ended)?;
+        let Ended { exit, tally, triage, .. } = ended;
         let mut text = match tally.is_partial {
             true => format!(
                 "{}\nnot shown: the runs that are left out may be failures",
@@ -163,6 +203,20 @@ impl Hunt {
         conclude(exit, text)
     }
 
+    fn time_for_shrinking(&self) -> Duration {
+        self.shrink.map_or(Duration::ZERO, |share| self.core_time.mul_f64(share))
+    }
+
+    fn write_junit(&self, Ended { sweep, runs, problems, triage, .. }: &Ended) -> Result<()> {
+        self.junit.write(
+            sweep,
+            &|| Box::new(runs.iter().cloned()),
+            &self.policy(),
+            problems,
+            triage,
+        )
+    }
+
     fn policy(&self) -> Policy {
         let (screens, lease) = (self.session.screen, Duration::from_secs(10));
         Policy {
@@ -177,7 +231,7 @@ impl Hunt {
 
     fn goal(&self, signatures: Option<Regex>, failures: u64, known: Known) -> Goal {
         Goal {
-            core_time: self.core_time,
+            core_time: self.core_time - self.time_for_shrinking(),
             runs: self.runs.map_or(u64::MAX, u64::from),
             signatures,
             known,
@@ -185,12 +239,7 @@ impl Hunt {
         }
     }
 
-    async fn hunt(
-        &self,
-        proposal: &Proposal,
-        goal: Goal,
-        how: Box<dyn Strategy>,
-    ) -> Result<(Exit, Tally, Triage)> {
+    async fn hunt(&self, proposal: &Proposal, goal: Goal, how: Box<dyn Strategy>) -> Result<Ended> {
         let session = self.session.open(Some(proposal), false).await?;
         let (sweep, workers) = (&session.sweep, session.workers().await?);
         let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone(), note));
@@ -218,13 +267,12 @@ impl Hunt {
         tally.is_partial = refusal.is_some();
         let (runs, problems) =
             (tally.runs_in(&survey), Vec::from_iter(refusal.iter().map(ToString::to_string)));
-        let (all, known): (Runs<'_>, _) = (
-            &|| Box::new(runs.iter().cloned()),
-            self.known.is_given().then_some(&tally.goal.known),
-        );
-        let triage = triage(sweep, all, tally.is_partial, known, self.junit.is_wanted()).await;
-        self.junit.write(sweep, all, &self.policy(), &problems, &triage)?;
-        Ok((unless_refused(tally.conclude(&runs).into(), refusal), tally, triage))
+        let known = self.known.is_given().then_some(&tally.goal.known);
+        let is_detailed = self.junit.is_wanted() || self.shrink.is_some();
+        let all = &|| Box::new(runs.iter().cloned()) as _;
+        let triage = triage(sweep, all, tally.is_partial, known, is_detailed).await;
+        let exit = unless_refused(tally.conclude(&runs).into(), refusal);
+        Ok(Ended { exit, tally, triage, sweep: sweep.clone(), runs, problems })
     }
 }
 

@@ -210,12 +210,21 @@ pub(super) enum Refusal {
     Memory,
 }
 
+/// Returns the memory in which a run may fit by parking pages, that has taken `run_bytes` elsewhere. A worker on which it
+/// doesn't says so, and the run goes to another. See journal/parking-between-turns.md.
+fn least_bytes(run_bytes: u64) -> u64 {
+    run_bytes / 3
+}
+
 impl Profile {
     pub(super) fn refusal(&self, terms: &Terms, run_bytes: u64) -> Option<Refusal> {
         let refusals = [
             (!self.allowed.admits(&terms.build), Refusal::Build),
             (terms.has_checkers && !self.allowed.checkers, Refusal::Checkers),
-            (self.memory_bytes.is_some_and(|bytes| bytes < run_bytes), Refusal::Memory),
+            (
+                self.memory_bytes.is_some_and(|bytes| bytes < least_bytes(run_bytes)),
+                Refusal::Memory,
+            ),
         ];
         refusals.into_iter().find_map(|(applies, refusal)| applies.then_some(refusal))
     }
@@ -231,7 +240,9 @@ impl Refusal {
             }
             (Self::Build, None) => format!("must be Tidelock {version}"),
             (Self::Checkers, _) => "must be started with --allow-checkers".into(),
-            (Self::Memory, _) => format!("must have {} MiB of memory to spare", run_bytes >> 20),
+            (Self::Memory, _) => {
+                format!("must have {} MiB of memory to spare", least_bytes(run_bytes) >> 20)
+            }
         }
     }
 }

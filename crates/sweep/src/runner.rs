@@ -101,7 +101,11 @@ impl Runner {
             id: setup.workplace.id,
             name: setup.workplace.name.clone(),
             bundle: Bundle::open(&sweep, &cache, setup.has_peers, origin.clone()).await?,
-            admission: Admission::new(&setup.workplace.room, sweep.definition.processes),
+            admission: Admission::new(
+                &setup.workplace.room,
+                sweep.definition.processes,
+                sweep.definition.course.fork.is_some(),
+            ),
             workplace: setup.workplace,
             scratch: scratch.map_err(unwritable)?,
             control: OnceLock::new(),

@@ -74,7 +74,7 @@ impl Workplace {
 
     /// Waits until there is room for runs that another process makes, and that take so much memory.
     pub async fn admit(&self, slot: JobSlot, memory_bytes: u64) -> JobSlot {
-        let admission = Admission::new(&self.room, 0);
+        let admission = Admission::new(&self.room, 0, false);
         admission.expect(memory_bytes);
         admission.admit(slot, PackMode::Never).await
     }

@@ -147,7 +147,7 @@ fn a_sweep_whose_checkers_no_worker_may_run_says_so() {
 fn a_worker_takes_only_what_fits_its_memory() {
     // It computes for long enough to be measured.
     let script =
-        "-c 'import time; block = b\"x\" * (600 << 20); [sum(range(10 ** 7)) for _ in range(9)]'";
+        "-c 'import time; block = b\"x\" * (1200 << 20); [sum(range(10 ** 7)) for _ in range(9)]'";
     let rig = Rig::with(hooked_bench("/usr/bin/python3", script));
     rig.fleet
         .bench

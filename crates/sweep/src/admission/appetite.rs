@@ -27,6 +27,8 @@ pub(super) struct Appetite {
     /// Those that the scenario itself starts.
     planned_processes: usize,
     pub max_workers: usize,
+    /// Whether the runs begin at a snapshot, which the first makes while the others wait.
+    pub shares_start: bool,
     /// The most runs that may be under way, if one of these is among them.
     pub max_crowd: AtomicUsize,
     estimate: Mutex<Estimate>,
@@ -63,7 +65,7 @@ impl Usage {
 }
 
 impl Appetite {
-    pub fn guess(processes: u64, is_packed: bool) -> Self {
+    pub fn guess(processes: u64, is_packed: bool, shares_start: bool) -> Self {
         let memory_bytes =
             processes.saturating_mul(GUESS_BYTES_PER_PROCESS).saturating_add(MIN_BYTES_PER_RUN);
         let real = if is_packed { processes.min(GUESS_UNPACKED_HOSTS) } else { processes };
@@ -71,6 +73,7 @@ impl Appetite {
         let max_workers = (processes as usize / per_worker).max(1);
         Self {
             max_workers,
+            shares_start,
             ..Self::new(processes as usize, Usage { memory_bytes, processes: real })
         }
     }
@@ -80,6 +83,7 @@ impl Appetite {
         Self {
             planned_processes,
             max_workers: planned_processes.max(1),
+            shares_start: false,
             max_crowd: usize::MAX.into(),
             estimate,
         }

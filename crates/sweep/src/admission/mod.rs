@@ -2,7 +2,7 @@
 //! cores, its memory and its free process ids.
 //!
 //! Many runs on one worker each cost least. So a run gets more workers only when cores would otherwise be
-//! idle: because memory or ids admit few runs, or because few seeds are left.
+//! idle: because memory or ids admit few runs, because few seeds are left, or because all wait for its start.
 //!
 //! What a run needs is known only by running it, so the limit rests on a guess until the first run
 //! has ended. It falls as runs are seen to grow. If too many are then running, the youngest are
@@ -75,10 +75,10 @@ pub(crate) struct Allotment {
 }
 
 impl Admission {
-    /// For a scenario that starts so many `processes`.
-    pub fn new(room: &Arc<Room>, processes: u64) -> Self {
-        let [unpacked, packed] =
-            [false, true].map(|is_packed| Arc::new(Appetite::guess(processes, is_packed)));
+    /// For a scenario that starts so many `processes`. The runs of a fork share their start.
+    pub fn new(room: &Arc<Room>, processes: u64, shares_start: bool) -> Self {
+        let [unpacked, packed] = [false, true]
+            .map(|is_packed| Arc::new(Appetite::guess(processes, is_packed, shares_start)));
         Self { room: room.clone(), unpacked, packed, jobs_to_come: usize::MAX.into() }
     }
 

@@ -236,6 +236,14 @@ impl Room {
         if self.parallelism.workers.is_some() || free == 0 {
             return self.parallelism.workers;
         }
+        let is_alike = |run: &Simulation| std::ptr::eq(&*run.appetite, appetite);
+        // Any other run would only wait for the start that this one makes.
+        if appetite.shares_start
+            && appetite.last_run().is_none()
+            && !simulations(slots).any(is_alike)
+        {
+            return Some(appetite.useful_workers().max(self.fair_workers(appetite)).min(free));
+        }
         let work_left =
             jobs_left as f64 + simulations(slots).map(Simulation::share_left).sum::<f64>();
         let most = appetite.useful_workers().max(self.fair_workers(appetite));

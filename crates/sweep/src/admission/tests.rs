@@ -4,7 +4,7 @@ use super::*;
 
 fn guessing(room: &Arc<Room>, guess: Usage) -> Admission {
     let unpacked = Appetite::new(guess.processes as usize, guess).into();
-    Admission { unpacked, ..Admission::new(room, guess.processes) }
+    Admission { unpacked, ..Admission::new(room, guess.processes, false) }
 }
 
 fn admission(jobs: usize, memory_bytes: u64, spare: fn() -> u64, guess: Usage) -> Admission {
@@ -16,7 +16,7 @@ fn capacity(admission: &Admission) -> usize {
 }
 
 fn full_driftnet(parallelism: impl Into<Parallelism>) -> Admission {
-    Admission::new(&Room::new(parallelism.into(), 96 << 30, || 32_000), 3900)
+    Admission::new(&Room::new(parallelism.into(), 96 << 30, || 32_000), 3900, false)
 }
 
 /// Starts runs until the room is full or the `seeds` have run out. Returns their slots and their workers.
@@ -145,6 +145,27 @@ async fn a_first_run_that_has_crowded_out_the_others_begins_again_on_their_cores
     assert!(!start(&admission, 100, PackMode::Confirmed).0[0].may_use(grown));
     let (slots, workers) = start(&admission, 100, PackMode::Confirmed);
     assert!(workers == [16, 16] && slots.iter().all(|slot| slot.may_use(grown)));
+}
+
+/// The run takes more than the machine has, and parks pages.
+#[tokio::test]
+async fn a_small_machine_makes_the_start_of_a_large_fork_once_and_on_all_its_cores() {
+    let admission = Admission::new(&Room::new(4.into(), 12 << 30, || 32_000), 3900, true);
+    let (mut slots, workers) = start(&admission, 8, PackMode::Never);
+    assert_eq!(workers, [4]);
+    assert!((1..=15).all(|gib| slots[0].may_use(bytes(gib << 30))));
+    slots.pop().unwrap().saw_a_whole_run();
+    assert_eq!(start(&admission, 7, PackMode::Never).1, [4]);
+}
+
+#[tokio::test]
+async fn only_the_first_run_of_a_fork_gets_more_workers_and_only_if_it_can_use_them() {
+    let forked =
+        |processes| Admission::new(&Room::new(4.into(), 1 << 40, || 32_000), processes, true);
+    assert_eq!(start(&forked(5), 100, PackMode::Never).1, [1; 4]);
+    let admission = forked(100);
+    start(&admission, 100, PackMode::Never).0[0].saw_a_whole_run();
+    assert_eq!(start(&admission, 100, PackMode::Never).1, [1; 4]);
 }
 
 #[test]

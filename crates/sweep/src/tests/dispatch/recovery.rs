@@ -196,6 +196,9 @@ fn a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has() {
     assert_eq!(job.memory_bytes, 1000);
     assert!(ask(1, Some(2000), 900, Vec::new()).is_none());
     assert_eq!(ask(2, Some(600), u64::MAX, Vec::new()).unwrap().memory_bytes, 600);
+    // The average run takes 400, and may fit into a third of that by parking pages.
+    assert_eq!(ask(3, Some(140), u64::MAX, Vec::new()).unwrap().memory_bytes, 140);
+    assert!(ask(4, Some(130), u64::MAX, Vec::new()).is_none());
 }
 
 #[tokio::test(start_paused = true)]

@@ -28,6 +28,20 @@ fn equal_tables_are_stored_once_and_the_digest_is_that_of_a_run_with_room() {
     }
 }
 
+/// They write 384 MiB and read it once, so no page need be parked more than twice.
+#[test]
+fn what_doesnt_fit_is_parked_and_little_more() {
+    let bench = Bench::with_program("parked");
+    bench.run(&hosts(96, "table 4", "200 MiB"), "run", "--workers 2").expect(0);
+    let stats = bench.json("run/stats.json");
+    let mib = |name: &str| stats[name].as_u64().unwrap() >> 8;
+    assert!((184..2 * 384 + 96).contains(&mib("parked_pages")), "{stats}");
+    assert!(mib("returned_pages") <= mib("parked_pages"), "{stats}");
+    bench.run(&hosts(96, "table 4", "8 GiB"), "roomy", "--workers 2").expect(0);
+    assert!(bench.json("roomy/stats.json")["parked_pages"].is_null());
+    assert_eq!(bench.digest("run"), bench.digest("roomy"));
+}
+
 #[test]
 fn a_heap_is_parked_by_one_process_and_read_by_another() {
     Bench::with_program("parked").run(&hosts(2, "pipes 200", "100 MiB"), "run", "").expect(0);

@@ -168,27 +168,93 @@ fn a_smaller_preforking_server_comes_back_within_its_budget() {
     assert_is_restored(&Bench::with_program("hoarder"), &scenario, 2.0, "");
 }
 
-/// With no page parked, they would take over 400 MiB.
+/// Restores the scenario at 2 s. Returns the most MiB that it had.
+fn peak_of_restored(bench: &Bench) -> u64 {
+    let restore = "run scenario.yaml --workers 3 --snapshot 2s --out restored";
+    // A pass that is held up would add a page that is parked meanwhile to the one that takes its room.
+    let in_both = |pair: &[BTreeMap<String, u64>]| -> u64 {
+        pair[0].iter().filter_map(|(pid, kib)| Some(kib.min(pair[1].get(pid)?))).sum()
+    };
+    let passes = sample_memory(bench, restore, RESIDENT);
+    assert_eq!(start_of(bench, "restored"), 2.0);
+    passes.windows(2).map(in_both).max().unwrap() >> 10
+}
+
+fn restored_as_parked_mib(bench: &Bench, out: &str) -> u64 {
+    bench.json(&format!("{out}/stats.json"))["restored_as_parked_pages"].as_u64().unwrap_or(0) >> 8
+}
+
+/// With no page parked, they would take over 400 MiB. Their pages must be copied, since the first snapshot's file is the larger.
 #[test]
 fn restoring_does_not_outrun_the_guard_of_memory() {
     for (count, arguments) in [(1, "200 fork 1"), (8, "25 fork 1")] {
         let bench = Bench::with_program("hoarder");
-        run(
-            &bench,
-            &hosts(count, "./hoarder", arguments, "memory_budget: 270 MiB"),
-            "unbroken",
-            "--snapshot 2s",
+        bench.compile("programs/parked.c", &[]);
+        let scenario = format!(
+            "general: {{ stop_time: 10 min, memory_budget: 270 MiB }}
+hosts:
+  early: {{ processes: [{{ path: ./parked, args: table 16 }}] }}
+  node: {{ count: {count}, processes: [{{ path: ./hoarder, args: {arguments}, start_time: 1500ms }}] }}"
         );
-        let restore = "run scenario.yaml --workers 3 --snapshot 2s --out restored";
-        // A pass that is held up would add a page that is parked meanwhile to the one that takes its room.
-        let in_both = |pair: &[BTreeMap<String, u64>]| -> u64 {
-            pair[0].iter().filter_map(|(pid, kib)| Some(kib.min(pair[1].get(pid)?))).sum()
-        };
-        let passes = sample_memory(&bench, restore, RESIDENT);
-        let mib = passes.windows(2).map(in_both).max().unwrap() >> 10;
+        run(&bench, &scenario, "unbroken", "--snapshot 1s --snapshot 2s");
+        let mib = peak_of_restored(&bench);
         assert!((100..330).contains(&mib), "{count} of {arguments}: {mib} MiB");
-        assert_eq!(start_of(&bench, "restored"), 2.0);
+        assert!(restored_as_parked_mib(&bench, "restored") < 20);
     }
+}
+
+/// They have 400 MiB, of which they read a sixty-fourth again.
+#[test]
+fn a_restored_run_takes_memory_only_for_the_pages_that_it_touches() {
+    for (count, arguments) in [(1, "200 fork 1"), (8, "25 fork 1")] {
+        let bench = Bench::with_program("hoarder");
+        run(&bench, &hosts(count, "./hoarder", arguments, ""), "unbroken", "--snapshot 2s");
+        let mib = peak_of_restored(&bench);
+        assert!(mib < 200, "{count} of {arguments}: {mib} MiB");
+        assert!(restored_as_parked_mib(&bench, "restored") >= 399);
+    }
+}
+
+#[test]
+fn damage_that_is_met_long_after_restoring_costs_only_time() {
+    let (bench, scenario) = (Bench::with_program("parked"), hosts(5, "./parked", "table 16", ""));
+    run(&bench, &scenario, "unbroken", "");
+    for is_large in [false, true] {
+        start_with(&bench, &scenario, "--snapshot 50s");
+        assert_eq!(start_with(&bench, &scenario, "--snapshot 50s"), 50.0);
+        assert!(restored_as_parked_mib(&bench, "run") >= 79);
+        let [path] = &snapshots(&bench)[..] else { panic!("one snapshot is one file") };
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let damage = if is_large { &[0; 1 << 16][..] } else { b"damaged" };
+        file.write_all_at(damage, 8 << 20).unwrap();
+        let said = run(&bench, &scenario, "run", "--snapshot 50s");
+        assert!(said.contains("a page is damaged"), "{said}");
+        assert_eq!(start_of(&bench, "run"), 0.0);
+    }
+}
+
+/// A quarter of the disk is 10 MiB, and half is 20.
+#[test]
+fn a_snapshot_may_take_half_the_disk_and_a_larger_one_is_given_up_early() {
+    let bench = Bench::with_program("parked");
+    for mib in [1, 14, 200] {
+        bench.write(&format!("{mib}.yaml"), hosts(1, "./parked", &format!("table {mib}"), ""));
+    }
+    let script = r#"mkdir .tidelock-disk && mount -t tmpfs -o size=40m small .tidelock-disk || exit
+        export XDG_CACHE_HOME="$PWD/.tidelock-disk"
+        "$0" run 14.yaml --snapshot 9s && "$0" run 200.yaml --snapshot 9s --out vast || exit
+        for seed in 1 2 3 4 5 6 7 8 9; do "$0" run 1.yaml --seed $seed --snapshot 9s || exit; done
+        "$0" run 14.yaml --snapshot 9s --out again"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    execute(command.current_dir(bench.path(""))).expect(0);
+    assert_eq!(bench.json("again/stats.json")["restored_s"], 9.0);
+    let failure = bench.json("vast/stats.json")["snapshot_failure"].to_string();
+    let figure = |before: &str| -> u64 {
+        let (_, rest) = failure.split_once(before).expect(&failure);
+        rest.split(' ').next().unwrap().parse().unwrap()
+    };
+    assert!((160..260).contains(&figure("take about ")) && figure("its first ") <= 14, "{failure}");
 }
 
 #[test]

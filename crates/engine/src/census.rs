@@ -44,6 +44,8 @@ pub(crate) struct Process {
     /// The pages that are in no file, whoever else has them.
     private_bytes: u64,
     table_bytes: u64,
+    /// Whether the last measurement found it larger by a quarter than the one before, as it is while it starts.
+    pub is_growing: bool,
     /// The part of `private_bytes` that other processes answer for, once that has been asked.
     shared_bytes: Option<u64>,
     /// The memory files that it has open, with their inodes.
@@ -87,11 +89,13 @@ impl Census {
         self.guests.reserve(known.len());
         for pid in children.into_iter().filter(is_sampled) {
             let (mut guest, cpu) = (known.remove(&pid).unwrap_or_default(), cpu_of_process(pid));
+            let old_bytes = self.own_bytes(&guest);
             // A process that has hardly begun is read as often as its time grows by an eighth.
             if guest.read_at.is_none_or(|read_at| cpu.abs_diff(read_at) > MIN_CPU.min(read_at / 8))
             {
                 guest.read(pid, cpu, FIRST_MEMORY_FILE_FD, &mut self.file_bytes);
             }
+            guest.is_growing = self.own_bytes(&guest) > old_bytes + old_bytes / 4;
             self.guests.insert(pid, guest);
         }
         self.read_engine();
@@ -171,8 +175,8 @@ impl Census {
         self.total_bytes().saturating_sub(engine.private_bytes + engine.table_bytes + of_files)
     }
 
-    pub(crate) fn pids(&self) -> impl Iterator<Item = u32> {
-        self.guests.keys().copied()
+    pub(crate) fn guests(&self) -> impl Iterator<Item = (u32, &Process)> {
+        self.guests.iter().map(|(&pid, guest)| (pid, guest))
     }
 
     pub(crate) fn guest(&self, pid: u32) -> Option<&Process> {
@@ -193,6 +197,11 @@ impl Census {
 }
 
 impl Process {
+    /// That of its first memory file, which all the processes of its host have.
+    pub fn heap_inode(&self) -> Option<u64> {
+        self.inodes().next()
+    }
+
     fn inodes(&self) -> impl Iterator<Item = u64> {
         self.files.iter().map(|&(_, inode)| inode)
     }

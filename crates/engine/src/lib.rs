@@ -63,6 +63,7 @@ use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
 use crate::parking::Parking;
+pub use crate::parking::ParkingReport;
 use crate::placement::Placement;
 pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
 use crate::run_state::{Findings, RunState};
@@ -172,6 +173,7 @@ pub struct Summary {
     /// Whether those were run again in real processes.
     pub is_confirmed: bool,
     pub snapshots: SnapshotReport,
+    pub parking: ParkingReport,
     /// If the run has weighed packing, and that would have cost less: what could not have been packed.
     pub better_packed: Option<PackLimits>,
     /// With [many hosts](MANY_HOSTS): the kinds that have met an obstacle to packing.
@@ -312,7 +314,7 @@ fn attempt(
         &placement,
         &shared,
         inputs,
-        (sink, parking.store()),
+        (sink, parking.pages()),
         observers,
         options,
         &cores,
@@ -349,6 +351,7 @@ fn attempt(
         while !state.is_over() {
             guard.is_lenient = snapshots.is_some_and(RunSnapshots::is_copying);
             guard.check(|| state.trim_mailboxes()).unwrap_or_else(|error| state.abort(error));
+            state.call_for_visits();
             if let Some(probe) = &mut probe
                 && probe.favours_packing(&state)
                 && let unpackable = { state.findings.lock().unpackable.clone() }
@@ -375,7 +378,7 @@ fn attempt(
         }
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
-    let costs = state.shared.costs();
+    let (costs, parking) = (state.shared.costs(), state.parked.report());
     let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
@@ -389,8 +392,9 @@ fn attempt(
             observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
         }
     };
-    let blame =
-        |error| snapshots.into_iter().fold(error, |error, snapshots| snapshots.blame(error));
+    let blame = |error| {
+        snapshots.into_iter().fold(error, |error, snapshots| snapshots.blame(error, &shared))
+    };
     let end = state.into_result().map_err(blame).map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some() && !matches!(error, Error::Abandoned(_)) {
             show_last_output();
@@ -422,6 +426,7 @@ fn attempt(
         packed_hosts,
         is_confirmed,
         snapshots: snapshots.map(RunSnapshots::report).unwrap_or_default(),
+        parking,
         better_packed,
         unpackable,
         guests_cpu,

@@ -1,6 +1,9 @@
 //! Keeps a run within its `memory_budget` and the machine's memory: by [parking](crate::parking) pages when it
 //! comes near either, and by giving up when that doesn't help.
 //!
+//! The workers park pages between turns, and begin early enough to stay ahead of the run's growth. Only a run that
+//! outgrows them has all its guests held while room is made.
+//!
 //! What guests really use depends on the machine, so it can only cost time or the attempt, and never shows in a
 //! result.
 
@@ -24,15 +27,23 @@ const RESERVE_SHARE: u64 = 32;
 const BURST_BYTES: u64 = 128 << 20;
 /// What a worker's part of the engine's heap takes and doesn't use, if it is in huge pages.
 const SLACK_BYTES: u64 = 8 << 20;
-/// Parking starts when this share of the budget is left.
+/// The guests are held when this share of the budget is left, or half as much if that can take their bursts.
 const HEADROOM_SHARE: u64 = 16;
+/// The workers begin to park that much earlier: by half as much again as the run has lately grown from one census to
+/// the next, and by between these shares of what it may take.
+const LEAST_LEAD_SHARE: u64 = 64;
+const MOST_LEAD_SHARE: u64 = 8;
+/// A goal that is missed by this share is no reason for a round with warmer pages.
+const NEAR_ENOUGH_SHARE: u64 = 128;
+/// A mailbox that is trimmed costs its host some faults, so the workers' rounds have that done only this often.
+const TRIM_PERIOD: Duration = Duration::from_secs(16);
 /// How often a run that could soon reach a limit is checked.
 const NEAR_PERIOD: Duration = Duration::from_millis(10);
 /// A census takes at most this share of one processor, or the second if the run may have reached a limit.
 const CALM_SHARE: u32 = 300;
 const ALARMED_SHARE: u32 = 20;
 /// Pages are parked in rounds, by how long they are expected to stay away.
-const STAYS_MS: [u32; 4] = [16_000, 4_000, 1_000, 250];
+const STAYS_MS: [u32; 10] = [256_000, 64_000, 32_000, 16_000, 8_000, 4_000, 2_000, 1_000, 500, 250];
 /// These rounds are only for a run that would otherwise have to give up.
 const SHORT_STAYS_MS: [u32; 3] = [60, 15, 0];
 /// A run is given up if its guests spend this much of their time on parking, while all of its memory comes
@@ -74,6 +85,11 @@ pub(crate) struct Guard {
     growth_bytes: u64,
     /// If parking has found too few cold pages: the size at which it is tried again.
     retry_bytes: u64,
+    /// By how much the run has lately grown from one census to the next.
+    stride_bytes: u64,
+    /// While the workers park pages: the size that they are to reach, and the [`STAYS_MS`] that are still to be tried.
+    workers_goal: Option<(u64, &'static [u32])>,
+    trimmed_at: Option<Instant>,
     last_review: Review,
     next_disturbance: Instant,
     period: Duration,
@@ -86,14 +102,14 @@ pub(crate) struct Guard {
 /// The guests' totals when thrashing was last ruled out.
 #[derive(Default)]
 struct Review {
-    returned_pages: u64,
+    restless_pages: u64,
     all_cpu: Duration,
     parking_cpu: Duration,
 }
 
 #[derive(Clone, Copy)]
 struct Limit {
-    /// Where parking starts.
+    /// Where the guests are held.
     start_bytes: u64,
     most_bytes: u64,
     is_budget: bool,
@@ -120,6 +136,9 @@ impl Guard {
             everybodys_bytes: u64::MAX,
             growth_bytes: 0,
             retry_bytes: 0,
+            stride_bytes: 0,
+            workers_goal: None,
+            trimmed_at: None,
             last_review: Review { all_cpu: guests::reaped_cpu(), ..Review::default() },
             next_disturbance: Instant::now(),
             period: WATCH_PERIOD,
@@ -143,6 +162,7 @@ impl Guard {
         let shared = self.parking.as_ref().map(|(parking, _)| parking.shared());
         let spent = shared.as_ref().map(|shared| &shared.allowance).filter(|it| it.is_spent());
         let is_awaited = spent.is_some() && self.is_lenient;
+        self.collect();
         if self.is_census_due(spare_bytes, is_awaited) {
             if is_awaited {
                 self.census.forget_guests();
@@ -152,8 +172,11 @@ impl Guard {
             if self.used_bytes > limit.start_bytes.max(self.retry_bytes).min(limit.most_bytes) {
                 self.has_been_short = true;
                 self.make_room(limit, &trim)?;
+            } else if !self.is_lenient {
+                self.set_workers_goal(limit, &trim)?;
             }
         }
+        self.plan_for_workers();
         if let Some(allowance) = spent {
             let most_bytes = self.limit(spare_bytes).most_bytes;
             allowance.set(
@@ -168,6 +191,61 @@ impl Guard {
         if self.options.is_disturbed { self.disturb(trim) } else { Ok(()) }
     }
 
+    /// Takes note of the visits that have been made. Returns how many pages they have parked.
+    fn collect(&mut self) -> u64 {
+        let Some((parking, _)) = &mut self.parking else { return 0 };
+        let pages = parking.collect(&mut self.census);
+        if pages > 0 {
+            self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
+        }
+        pages
+    }
+
+    /// How far below the point at which the guests are held the workers begin to park, in a run that may take `most_bytes`.
+    fn lead_bytes(&self, most_bytes: u64) -> u64 {
+        (self.stride_bytes + self.stride_bytes / 2)
+            .clamp(most_bytes / LEAST_LEAD_SHARE, most_bytes / MOST_LEAD_SHARE)
+    }
+
+    fn set_workers_goal(&mut self, limit: Limit, trim: impl Fn()) -> Result<(), Error> {
+        let goal_bytes = limit.start_bytes.saturating_sub(self.lead_bytes(limit.most_bytes));
+        if self.used_bytes <= goal_bytes {
+            return Ok(());
+        }
+        self.has_been_short = true;
+        self.workers_goal = Some((goal_bytes, &STAYS_MS));
+        if self.trimmed_at.is_none_or(|at| at.elapsed() >= TRIM_PERIOD) {
+            trim();
+            self.trimmed_at = Some(Instant::now());
+        }
+        if self.is_thrashing(limit) {
+            let shared = self.parking.as_ref().map(|(parking, _)| parking.shared());
+            let _desks = shared.as_ref().map(|shared| shared.parking_turn.write());
+            return Err(self.out_of_memory(limit));
+        }
+        Ok(())
+    }
+
+    /// Gives the workers their next round, if the last is over and has not reached their goal.
+    fn plan_for_workers(&mut self) {
+        let Some((parking, group)) = &mut self.parking else { return };
+        while let Some((goal_bytes, stays_ms)) = self.workers_goal
+            && parking.is_round_over()
+        {
+            self.workers_goal = None;
+            if let [stay_ms, shorter @ ..] = stays_ms
+                && let wanted_bytes = self.used_bytes.saturating_sub(goal_bytes)
+                && wanted_bytes > goal_bytes / NEAR_ENOUGH_SHARE
+                && parking.store_bytes() / MAX_STORE_FACTOR < goal_bytes
+            {
+                self.workers_goal = Some((goal_bytes, shorter));
+                if parking.plan(*group, &self.census, *stay_ms, wanted_bytes) {
+                    break;
+                }
+            }
+        }
+    }
+
     fn disturb(&mut self, trim: impl Fn()) -> Result<(), Error> {
         if let Some((parking, group)) =
             self.parking.as_ref().filter(|_| Instant::now() >= self.next_disturbance)
@@ -175,7 +253,7 @@ impl Guard {
             let spent = || thread_cpu() + parking.guests_cpu();
             let before = spent();
             trim();
-            parking.disturb(*group)?;
+            parking.disturb(*group, fastrand::u8(..4) == 0)?;
             self.next_disturbance =
                 Instant::now() + DISTURBED_PERIOD.max((spent() - before) * DISTURBED_SHARE);
         }
@@ -191,15 +269,27 @@ impl Guard {
         self.machine_bytes / RESERVE_SHARE
     }
 
-    /// Parking starts when the machine has only this much left.
+    /// The guests are held when the machine has only this much left.
     fn margin_bytes(&self) -> u64 {
         self.reserve_bytes()
             + self.burst_bytes().clamp(self.reserve_bytes(), self.machine_bytes / 6)
     }
 
+    fn is_machine_short(&self, spare_bytes: u64) -> bool {
+        spare_bytes < self.margin_bytes() + self.lead_bytes(self.machine_bytes)
+    }
+
+    /// The size at which the workers begin to park, for the budget's sake.
+    fn harmless_bytes(&self) -> u64 {
+        let Limit { start_bytes, most_bytes, .. } = self.budget();
+        start_bytes - self.lead_bytes(most_bytes)
+    }
+
     fn budget(&self) -> Limit {
         let most_bytes = self.options.memory_budget_bytes.unwrap_or(u64::MAX);
-        Limit { start_bytes: most_bytes - most_bytes / HEADROOM_SHARE, most_bytes, is_budget: true }
+        let ample_bytes = most_bytes / HEADROOM_SHARE;
+        let headroom_bytes = self.burst_bytes().clamp(ample_bytes / 2, ample_bytes);
+        Limit { start_bytes: most_bytes - headroom_bytes, most_bytes, is_budget: true }
     }
 
     fn limit(&self, spare_bytes: u64) -> Limit {
@@ -220,11 +310,11 @@ impl Guard {
     }
 
     fn is_census_due(&mut self, spare_bytes: u64, is_awaited: bool) -> bool {
-        let is_short = spare_bytes < self.margin_bytes();
+        let is_short = self.is_machine_short(spare_bytes);
         if !is_short && self.options.memory_budget_bytes.is_none() {
             return false;
         }
-        let start_bytes = self.budget().start_bytes.max(self.retry_bytes);
+        let start_bytes = self.harmless_bytes().max(self.retry_bytes);
         let is_alarmed = is_short || self.used_bytes + self.growth_bytes > start_bytes;
         is_awaited
             || self.measured_at.elapsed()
@@ -238,9 +328,15 @@ impl Guard {
     fn take_census(&mut self, spare_bytes: u64) {
         let (started, hidden_bytes) = (thread_cpu(), self.hidden_bytes());
         let harmless_bytes =
-            if spare_bytes < self.margin_bytes() { 0 } else { self.budget().start_bytes };
-        self.used_bytes =
+            if self.is_machine_short(spare_bytes) { 0 } else { self.harmless_bytes() };
+        let used_bytes =
             self.census.measure(harmless_bytes.saturating_sub(hidden_bytes)) + hidden_bytes;
+        // A census that is long after the last says nothing of how far the run gets between two that are not.
+        if self.has_been_short {
+            let grown_bytes = used_bytes.saturating_sub(self.used_bytes);
+            self.stride_bytes = grown_bytes.max(self.stride_bytes - self.stride_bytes / 4);
+        }
+        self.used_bytes = used_bytes;
         // A census that meets many new processes costs more than the next one will.
         self.census_cost = (thread_cpu() - started).min(2 * self.census_cost);
         (self.measured_at, self.growth_bytes) = (Instant::now(), 0);
@@ -251,6 +347,8 @@ impl Guard {
         let _no_errands = shared.as_ref().map(|shared| shared.parking_turn.write());
         let _hold = self.parking.as_ref().map(|(parking, _)| parking.hold());
         trim();
+        self.workers_goal = None;
+        self.collect();
         self.census.read_engine();
         self.used_bytes = self.census.total_bytes() + self.hidden_bytes();
         self.park(limit)?;
@@ -281,22 +379,18 @@ impl Guard {
 
     /// Returns how many pages it has parked.
     fn park(&mut self, limit: Limit) -> Result<u64, Error> {
-        let Some((parking, group)) = &mut self.parking else { return Ok(0) };
         let short_of = |share| limit.most_bytes - limit.most_bytes / share;
         let rounds = STAYS_MS.map(|stay_ms| (stay_ms, limit.goal_bytes(), limit.goal_bytes()));
         let last_rounds = SHORT_STAYS_MS.map(|stay_ms| (stay_ms, short_of(64), short_of(32)));
         let mut pages = 0;
         for (stay_ms, enough_bytes, goal_bytes) in rounds.into_iter().chain(last_rounds) {
-            if self.used_bytes > enough_bytes
+            if let Some((parking, group)) = &mut self.parking
+                && self.used_bytes > enough_bytes
                 && parking.store_bytes() / MAX_STORE_FACTOR < limit.most_bytes
+                && parking.plan(*group, &self.census, stay_ms, self.used_bytes - goal_bytes)
             {
-                pages += parking.park(
-                    *group,
-                    &mut self.census,
-                    stay_ms,
-                    self.used_bytes - goal_bytes,
-                )?;
-                self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
+                parking.finish_round()?;
+                pages += self.collect();
             }
         }
         Ok(pages)
@@ -304,8 +398,8 @@ impl Guard {
 
     fn is_thrashing(&mut self, limit: Limit) -> bool {
         let Some((parking, _)) = &self.parking else { return false };
-        let returned_pages = parking.returned_pages;
-        if returned_pages - self.last_review.returned_pages
+        let restless_pages = parking.restless_pages;
+        if restless_pages - self.last_review.restless_pages
             <= limit.most_bytes / PAGE_BYTES * MAX_TURNOVERS
         {
             return false;
@@ -314,7 +408,7 @@ impl Guard {
             (guests::live_cpu() + guests::reaped_cpu(), parking.guests_cpu());
         let before = std::mem::replace(
             &mut self.last_review,
-            Review { returned_pages, all_cpu, parking_cpu },
+            Review { restless_pages, all_cpu, parking_cpu },
         );
         parking_cpu.saturating_sub(before.parking_cpu)
             > all_cpu.saturating_sub(before.all_cpu) * THRASHING_PERCENT / 100
@@ -324,8 +418,8 @@ impl Guard {
         let (mut needed_bytes, mut all_bytes, mut takers) =
             (self.used_bytes, self.used_bytes, String::new());
         if let Some((parking, group)) = &self.parking {
-            needed_bytes += parking.parked_bytes(RESTLESS_RETURNS);
-            all_bytes += parking.parked_bytes(0);
+            needed_bytes += parking.pages().bytes(RESTLESS_RETURNS);
+            all_bytes += parking.pages().bytes(0);
             takers = describe(parking.programs(*group, &self.census));
         }
         let problem = match limit.is_budget {

@@ -60,6 +60,7 @@ pub fn serve(
         TurnReport::NEEDS_FIRST_STORES => {
             return Err(Change::WatchFirstStores { host: name.into() }.into());
         }
+        TurnReport::NEEDS_OWN_PAGES => crate::snapshot::count_own_pages(mailbox),
         TurnReport::NEEDS_DISK => {
             shared.spill_file.serve(name, mailbox, &shared.control_block().setup)?
         }

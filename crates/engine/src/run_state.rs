@@ -19,7 +19,7 @@ use crate::inbound::{Due, InboundQueue};
 use crate::meter::CpuMeter;
 use crate::packet_log::PacketLog;
 use crate::parker::Parker;
-use crate::parking::PageStore;
+use crate::parking::ParkedPages;
 use crate::placement::Placement;
 use crate::scheduler::{Latency, Scheduler};
 use crate::shared_memory::{MailboxKey, SharedMemory};
@@ -40,7 +40,7 @@ pub struct RunState<'a> {
     /// `None` if no host is packed.
     pub transcripts: Option<&'a Transcripts<'a>>,
     pub snapshots: Option<&'a RunSnapshots<'a>>,
-    pub parked: Arc<PageStore>,
+    pub parked: Arc<ParkedPages>,
     pub hosts: Vec<HostSlot>,
     /// By pack: the processor to which it was last pinned.
     pub pack_cpus: Vec<Mutex<Option<u32>>>,
@@ -102,7 +102,7 @@ impl<'a> RunState<'a> {
         placement: &'a Placement<'a>,
         shared: &'a SharedMemory,
         inputs: &'a Inputs,
-        (sink, parked): (&'a Sink<'a>, Arc<PageStore>),
+        (sink, parked): (&'a Sink<'a>, Arc<ParkedPages>),
         observers: Observers<'a>,
         options: Options,
         cores: &'a Cores,
@@ -191,6 +191,13 @@ impl<'a> RunState<'a> {
             {
                 self.shared.trim_mailbox(&mut access.key);
             }
+        }
+    }
+
+    /// Wakes the idle workers, if they could be parking pages.
+    pub fn call_for_visits(&self) {
+        if self.parked.has_calls() {
+            self.parkers.iter().for_each(Parker::unpark);
         }
     }
 

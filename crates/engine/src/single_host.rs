@@ -23,7 +23,7 @@ use crate::beats::{Beats, Holder, Metronome};
 use crate::cores::{self, Cores};
 use crate::guests::Guests;
 use crate::memory::Guard;
-use crate::parking::{PageStore, Parking};
+use crate::parking::{ParkedPages, Parking};
 use crate::shared_memory::{MailboxKey, SharedMemory};
 use crate::snapshot::{Caller, HostSnapshot, HostSnapshots, SnapshotCache, Snapshots};
 use crate::{Error, Options, START_A_THREAD, cannot, machine, requests};
@@ -46,7 +46,7 @@ pub struct SingleHost<I = Inputs> {
     inputs: I,
     arrivals: Arrivals,
     /// `None` where hosts run one after another.
-    parked: Option<Arc<PageStore>>,
+    parked: Option<Arc<ParkedPages>>,
     snapshots: Option<HostSnapshots>,
     /// The furthest horizon that the host has come to, if its last turn ended in a pause.
     paused_at: Option<Instant>,
@@ -185,7 +185,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
                 ahead: Vec::new(),
                 since: Instant::ZERO,
             },
-            parked: parking.as_ref().map(Parking::store),
+            parked: parking.as_ref().map(Parking::pages),
             snapshots: None,
             paused_at: None,
         };

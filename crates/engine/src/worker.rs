@@ -158,6 +158,10 @@ impl<'a> Worker<'a> {
         self.stopped.drain(..).for_each(|(host, at)| scheduler.stop(host, at));
         self.expected.drain(..).for_each(|(host, at)| scheduler.expect(host, at));
         scheduler.release(self.index, self.costs.drain(..));
+        let help_to_park = || state.parked.help(self.index, state.cores.of(self.index));
+        if state.parked.has_calls() && scheduler.spare_worker().is_none() {
+            help_to_park()?;
+        }
         loop {
             if state.is_interrupted() {
                 return Ok(false);
@@ -185,6 +189,7 @@ impl<'a> Worker<'a> {
             {
                 state.store(host, &[])?;
             }
+            while !state.parkers[self.index].is_notified() && help_to_park()? {}
             state.idling.time(|| state.parkers[self.index].park(!state.cores.is_crowded()));
         }
     }

@@ -328,6 +328,8 @@ impl TurnReport {
     pub const NEEDS_METERING: u32 = 11;
     /// The host can't go on, since its first stores into private pages should have been watched.
     pub const NEEDS_FIRST_STORES: u32 = 12;
+    /// The worker is to put the count of the [`crate::parking::OwnPages`] in `part` into `question`, and ring back.
+    pub const NEEDS_OWN_PAGES: u32 = 21;
     /// The parts that were sent are no program but an [`order::Request`](crate::order::Request). The
     /// worker is to read that, put the first part of its answer in `part`, and ring back.
     pub const NEEDS_ORDER_READ: u32 = 40;

@@ -1,7 +1,8 @@
 //! How the engine takes pages away from a real process, when memory is short.
 //!
-//! A *parked* page is inaccessible, and its bytes are in the engine's page store, which the process can only
-//! read. The process has a list of [`ParkedPage`]s, by which its fault handler brings them back.
+//! A *parked* page is inaccessible, and its bytes are in the engine's page store, or in the snapshot at which the run
+//! began. The process can only read those files. It has a list of [`ParkedPage`]s, by which its fault handler brings
+//! them back.
 //!
 //! The list is replaced in a *visit*, which has nothing to do with turns. The engine names the process on the
 //! [`Board`], and sends it the signal [`SUMMONS`]. Wherever the process was, it then comes to a [`Desk`]:
@@ -13,11 +14,12 @@
 //!   gives up the pages              ◄──      writes the new list
 //! ```
 
+use alloc::vec::Vec;
 use core::ops::Range;
 use core::sync::atomic::{AtomicI32, AtomicU32, AtomicU64};
 
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::layout::{CODE_CACHE, HEAP, PAGE_BYTES};
 
@@ -46,8 +48,11 @@ pub struct Board {
     pub is_holding: AtomicU32,
     /// The real time for which the run has gone on, less those waits.
     pub now_ms: AtomicU32,
-    /// The engine's descriptor of the page store, or zero if it parks nothing.
-    pub store_fd: AtomicI32,
+    /// The engine's descriptors of the files with parked pages, by [`Slot::file`]. One is zero if there is no such
+    /// file, or if the first process has found that it can't open it.
+    pub files: [AtomicI32; Slot::FILES],
+    /// Nonzero once a process has met a damaged page in the snapshot's file.
+    pub is_snapshot_damaged: AtomicU32,
     /// Where the [`Area`] is in the run's memory file.
     pub area_offset: AtomicU64,
     /// About how much processor time all processes have spent in visits and on bringing pages back.
@@ -103,7 +108,7 @@ pub struct Names {
     pub program: [u8; 32],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 #[repr(C)]
 pub struct ListHeader {
     /// The engine's name for the list. Zero is the empty list, with which all begin.
@@ -117,22 +122,47 @@ impl ListHeader {
     pub const EMPTY: Self = Self { number: 0, length: 0, spare_mappings: 0 };
 }
 
-/// Where a page's bytes are in the store. They are an LZ4 block, unless they have a page's length. A page of
+/// Asks for at least the number of pages in some anonymous `ranges` that a process has stored into, and has not parked.
+#[derive(Serialize, Deserialize)]
+pub struct OwnPages {
+    pub pid: u32,
+    /// Whether it may share such pages with another process.
+    pub has_forked: bool,
+    pub ranges: Vec<Range<u64>>,
+}
+
+/// So many ranges fit into a mailbox.
+pub const MAX_RANGES_A_QUESTION: usize = crate::mailbox::PART_BYTES / 32;
+
+/// Where a page's bytes are. They are an LZ4 block, unless they have a page's length. A page of
 /// zeros has none.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    FromBytes,
+    Immutable,
+    IntoBytes,
+    Serialize,
+    Deserialize,
 )]
 #[repr(C)]
 pub struct Slot {
     /// The offset, in units of [`Slot::UNIT_BYTES`].
     pub unit: u32,
     pub bytes: u16,
-    /// The low bits of the page's XXH3 hash.
-    pub check: u16,
+    /// [`Slot::IN_STORE`] or [`Slot::IN_SNAPSHOT`].
+    pub file: u16,
 }
 
 impl Slot {
     pub const UNIT_BYTES: u64 = 128;
+    pub const IN_STORE: u16 = 0;
+    pub const IN_SNAPSHOT: u16 = 1;
+    pub const FILES: usize = 2;
 
     pub fn offset(self) -> u64 {
         u64::from(self.unit) * Self::UNIT_BYTES
@@ -150,13 +180,15 @@ impl Slot {
 }
 
 /// An entry of a list, which is sorted by address. Between two visits only its state changes.
-#[derive(Clone, Copy, FromBytes, IntoBytes)]
+#[derive(Clone, Copy, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 pub struct ParkedPage {
     /// The address, with the state and the protection in its low bits.
     word: u64,
     /// Once the page has come back, `unit` is the [`Board::now_ms`] of that moment.
     pub slot: Slot,
+    /// The XXH3 hash of its bytes.
+    pub hash: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,8 +202,16 @@ pub enum State {
 }
 
 impl ParkedPage {
-    pub fn new(address: u64, state: State, protection: u32, slot: Slot) -> Self {
-        Self { word: address | (state as u64) << 3 | u64::from(protection & 7), slot }
+    pub fn new(address: u64, state: State, protection: u32, slot: Slot, hash: u64) -> Self {
+        Self { word: address | (state as u64) << 3 | u64::from(protection & 7), slot, hash }
+    }
+
+    pub fn with_state(self, state: State) -> Self {
+        Self::new(self.address(), state, self.protection(), self.slot, self.hash)
+    }
+
+    pub fn with_protection(self, protection: u32) -> Self {
+        Self::new(self.address(), self.state(), protection, self.slot, self.hash)
     }
 
     pub fn address(self) -> u64 {

@@ -1,13 +1,15 @@
 //! How the engine saves real processes in a snapshot, and makes them again.
 //!
 //! A *group* is the real processes that share a heap: those of one host, or a pack. The engine itself reads and
-//! writes their memory, so no guest can reach a snapshot. The group only runs [errands](crate::mailbox::TurnCommand::errand),
+//! writes their memory, so no guest can change a snapshot. The group only runs [errands](crate::mailbox::TurnCommand::errand),
 //! between two turns: it gives a [`Portrait`] of itself, or it takes the [`Step`]s that only a process can.
 
 use alloc::vec::Vec;
 use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+use crate::parking::ListHeader;
 
 /// The group is to reply with its [`Portrait`].
 pub const PORTRAY: u32 = 1;
@@ -32,6 +34,10 @@ pub struct ProcessPortrait {
     pub pid: u32,
     /// The length of its own list of parked pages.
     pub list_length: u32,
+    /// Whether it may share pages with another process.
+    pub has_forked: bool,
+    /// The pages of zeros that earlier snapshots have left out.
+    pub lost_zero_pages: u64,
     /// For [`Step::Become`]. Only the shim knows what these bytes mean.
     pub identity: Vec<u8>,
 }
@@ -62,6 +68,14 @@ pub enum Step<'a> {
     OpenHeap(u64),
     Map(Mapping),
     Protect(Range<u64>, u32),
+    /// The process gives up its list of parked pages, and makes room for the engine to write one of this length.
+    OpenList(u32),
+    /// That list has been written, and its pages become inaccessible.
+    Park(ListHeader),
+    /// The heap's file has been filled, but for the pages of the list that is in it.
+    ParkHeap(ListHeader),
+    /// So many pages of zeros were the process's own, and are not restored.
+    NoteLostZeros(u64),
     /// All memory is as it was. The process takes on this [identity](ProcessPortrait::identity).
     Become(&'a [u8]),
     /// The process goes to sleep, and an empty child of it takes the further steps.

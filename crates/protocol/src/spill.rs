@@ -66,7 +66,7 @@ pub struct SpilledPage {
 
 impl SpilledPage {
     pub fn slot(self) -> Slot {
-        Slot { unit: self.unit, bytes: self.bytes.get(), check: self.hash as u16 }
+        Slot { unit: self.unit, bytes: self.bytes.get(), file: Slot::IN_STORE }
     }
 
     pub fn to_words(self) -> [u64; 2] {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use serde_json::json;
-use tidelock_engine::{HostKind, Summary, reaped_cpu};
+use serde_json::{Value, json};
+use tidelock_engine::{HostKind, ParkingReport, Summary, reaped_cpu};
 use tidelock_protocol::Instant;
 use tidelock_untrusted::Directory;
 
@@ -62,8 +62,21 @@ pub fn costs_of(
         .chain(slow_paths)
         .chain(pays)
         .chain(summary.unpackable.iter().map(|kinds| (UNPACKABLE, json!(kinds))))
+        .chain(stats_of_parking(summary.parking))
         .chain(snapshots::stats_of(&summary.snapshots))
         .map(|(name, value)| (name.into(), value))
+}
+
+/// A run that has parked no page adds nothing to its `stats.json`.
+fn stats_of_parking(report: ParkingReport) -> impl Iterator<Item = (&'static str, Value)> {
+    let stats = [
+        ("restored_as_parked_pages", json!(report.restored_pages)),
+        ("parked_pages", json!(report.parked_pages)),
+        ("returned_pages", json!(report.returned_pages)),
+        ("parking_visits", json!(report.visits)),
+        ("held_wall_s", json!(report.held.as_secs_f64())),
+    ];
+    stats.into_iter().filter(move |_| report.restored_pages + report.visits > 0)
 }
 
 /// The processor time of a run that was just made on this machine, with guests, controls and checkers.

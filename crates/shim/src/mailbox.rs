@@ -181,6 +181,12 @@ pub fn ask_of_disk(request: spill::Request, arguments: &[u8], result: &mut [u8])
     result.copy_from_slice(mail!(part).contents());
 }
 
+pub fn count_own_pages(question: &tidelock_protocol::parking::OwnPages) -> u64 {
+    assert!(mail!(part).set(&debug::encode(question)), "a question fits");
+    pass_turn(command().worker, TurnReport::NEEDS_OWN_PAGES);
+    mail!(report).question
+}
+
 pub fn tell_shell(message: shell::Message<'_>) -> shell::Reply {
     assert!(mail!(part).set(&debug::encode(&message)), "a message fits");
     pass_turn(command().worker, TurnReport::TELLS_SHELL);

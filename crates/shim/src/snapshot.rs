@@ -17,6 +17,7 @@ use tidelock_protocol::world::World;
 use crate::host::{self, HostState};
 use crate::linux::{self, real};
 use crate::pack::{self, Pack};
+use crate::parking::stores::{Past, past};
 use crate::process::{Process, host, space, this};
 use crate::space::Space;
 use crate::{counted, guard, heap, mailbox, memory_file, parking, saved_registers, watchdog};
@@ -91,7 +92,7 @@ impl Identity {
 
     fn assume(self) {
         let process = this();
-        let is_first = process.host.replace(Some(self.host)).is_none();
+        process.host.set(Some(self.host));
         process.space.set(Some(self.space));
         process.pack.set(self.pack);
         process.is_translated.set(self.is_translated);
@@ -101,9 +102,6 @@ impl Identity {
         process.calls_to_stay.set(self.calls_to_stay);
         process.guards.copy_from(&self.guards);
         parking::names().set(self.names);
-        if is_first {
-            heap::parking().forget();
-        }
         if self.pack.is_none() {
             heap::catch_up();
         }
@@ -154,6 +152,8 @@ fn portray_process() -> Vec<u8> {
     encode(&ProcessPortrait {
         pid: linux::own_pid(),
         list_length: parking::list_length(),
+        has_forked: past().get().has_forked,
+        lost_zero_pages: past().get().lost_zero_pages,
         was_blind: crate::missed_ticks::was_blind(),
         identity,
     })
@@ -174,6 +174,12 @@ pub fn rebuild(world: World<'static>, is_pack: bool) {
                 Step::Protect(pages, protection) => unsafe {
                     real!(mprotect, pages.start, pages.end - pages.start, protection);
                 },
+                Step::OpenList(length) => parking::open_list(length),
+                Step::Park(header) => parking::adopt_list(header),
+                Step::ParkHeap(header) => heap::parking().restore(header),
+                Step::NoteLostZeros(lost_zero_pages) => {
+                    past().set(Past { has_forked: false, lost_zero_pages });
+                }
                 Step::Become(identity) => {
                     assert_eq!(identity.len(), size_of::<Identity>());
                     // SAFETY: this build of the shim wrote it, and all that it points to is back in its place.
@@ -185,6 +191,7 @@ pub fn rebuild(world: World<'static>, is_pack: bool) {
                         Some(_) => return host::begin_asleep(),
                         None => counted::discard_cache(),
                     }
+                    parking::shared_heap::hold();
                 }
                 Step::Resume(at) => {
                     hosts().iter().for_each(|host| host.resume(world, at));

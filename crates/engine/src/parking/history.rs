@@ -1,8 +1,8 @@
 //! What the engine knows of a list: which pages it parks, and how those that came back have behaved.
 //!
 //! Linux doesn't tell an ordinary user which pages are in use, so parking finds out by trying. A page that has
-//! never been parked is taken to be cold. One that has come back is expected to stay away for as long as it did
-//! last time, and is slowly given the benefit of the doubt: half as fast each time that it returns.
+//! never been parked is taken to be cold. One that has come back is expected to stay away for as long as it usually
+//! has, and is slowly given the benefit of the doubt: a quarter as fast each time that it returns.
 
 use std::sync::Arc;
 
@@ -13,25 +13,49 @@ use super::store::{Key, PageStore};
 const MAX_RETURNS: u8 = 10;
 /// A page that has come back this often is in use, and was not just read through once.
 pub const RESTLESS_RETURNS: u8 = 2;
+/// A page's usual stay is about the mean of so many of its latest.
+const STAYS_IN_MEAN: u8 = 4;
+
+/// What a page has done so far. The default is that of a page which has never come back.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed)]
+pub struct Habit {
+    /// In units of [`Self::UNIT_MS`]. A run has millions of these.
+    usual_stay: u16,
+    pub returns: u8,
+}
 
 #[derive(Clone, Copy)]
 pub struct Away {
     pub key: Key,
+    /// Otherwise the page is in the snapshot, and `key` means nothing.
+    pub is_in_store: bool,
     pub since_ms: u32,
-    pub returns: u8,
+    pub habit: Habit,
 }
 
 #[derive(Clone, Copy)]
 pub struct Back {
     pub address: u64,
     since_ms: u32,
-    last_stay_ms: u32,
-    pub returns: u8,
+    pub habit: Habit,
+}
+
+impl Habit {
+    const UNIT_MS: u32 = 16;
+
+    fn after_stay(self, stay_ms: u32) -> Self {
+        let earlier = u32::from(self.returns.min(STAYS_IN_MEAN - 1));
+        let mean = (stay_ms / Self::UNIT_MS + earlier * u32::from(self.usual_stay)) / (earlier + 1);
+        let returns = (self.returns + 1).min(MAX_RETURNS);
+        Self { usual_stay: mean.try_into().unwrap_or(u16::MAX), returns }
+    }
 }
 
 impl Back {
     pub fn expected_stay_ms(self, now_ms: u32) -> u32 {
-        self.last_stay_ms.saturating_add(now_ms.wrapping_sub(self.since_ms) >> self.returns)
+        let doubt_ms = now_ms.wrapping_sub(self.since_ms) >> (2 * self.habit.returns + 1);
+        u32::from(self.habit.usual_stay) * Habit::UNIT_MS + doubt_ms
     }
 }
 
@@ -43,15 +67,29 @@ pub struct History {
     pub back: Vec<Back>,
 }
 
+/// What has become of a list's pages since the last visit.
+pub struct News {
+    /// The entries that are still parked.
+    pub parked: Vec<ParkedPage>,
+    /// How many of the others keep coming back.
+    pub restless_pages: u64,
+    /// The store keeps the others while this lives, so one that leaves again unchanged isn't written again.
+    _gone: History,
+}
+
 impl History {
     pub fn new(store: Arc<PageStore>) -> Self {
         Self { store, away: Vec::new(), back: Vec::new() }
     }
 
-    /// Learns from the list as a process now has it. Returns the entries that are still parked, and how many
-    /// of the others keep coming back.
-    pub fn catch_up(&mut self, list: &[ParkedPage]) -> (Vec<ParkedPage>, u64) {
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        self.away.iter().filter(|away| away.is_in_store).map(|away| away.key)
+    }
+
+    /// Learns from the list as a process now has it.
+    pub fn catch_up(&mut self, list: &[ParkedPage]) -> News {
         let (mut shown, mut parked) = (list.iter(), Vec::new());
+        let mut gone = Self::new(self.store.clone());
         let known = self.back.len();
         self.away.retain(|away| {
             let page = *shown.next().expect("the list has an entry for each");
@@ -63,18 +101,17 @@ impl History {
                 State::CameBack => self.back.push(Back {
                     address: page.address(),
                     since_ms: page.slot.unit,
-                    last_stay_ms: page.slot.unit.wrapping_sub(away.since_ms),
-                    returns: (away.returns + 1).min(MAX_RETURNS),
+                    habit: away.habit.after_stay(page.slot.unit.wrapping_sub(away.since_ms)),
                 }),
                 State::Dropped => {}
             }
-            self.store.release(away.key);
+            gone.away.push(*away);
             false
         });
         let restless =
-            self.back[known..].iter().filter(|back| back.returns > RESTLESS_RETURNS).count();
+            self.back[known..].iter().filter(|back| back.habit.returns > RESTLESS_RETURNS).count();
         self.back.sort_by_key(|back| back.address);
-        (parked, restless as u64)
+        News { parked, restless_pages: restless as u64, _gone: gone }
     }
 
     pub fn of(&self, address: u64) -> Option<Back> {
@@ -84,13 +121,25 @@ impl History {
 
 impl Clone for History {
     fn clone(&self) -> Self {
-        self.away.iter().for_each(|away| self.store.retain(away.key));
+        self.keys().for_each(|key| self.store.retain(key));
         Self { store: self.store.clone(), away: self.away.clone(), back: self.back.clone() }
     }
 }
 
 impl Drop for History {
     fn drop(&mut self) {
-        self.away.iter().for_each(|away| self.store.release(away.key));
+        self.keys().for_each(|key| self.store.release(key));
     }
+}
+
+#[test]
+fn one_long_stay_does_not_make_a_busy_page_cold() {
+    let back_after = |stays_ms: &[u32]| {
+        let habit = stays_ms.iter().fold(Habit::default(), |habit, &ms| habit.after_stay(ms));
+        Back { address: 0, since_ms: 0, habit }
+    };
+    assert_eq!(back_after(&[64_000]).expected_stay_ms(0), 64_000);
+    assert_eq!(back_after(&[0, 0, 0, 64_000]).expected_stay_ms(0), 16_000);
+    assert_eq!(back_after(&[0]).expected_stay_ms(64_000), 8_000);
+    assert_eq!(back_after(&[0, 0]).expected_stay_ms(64_000), 2_000);
 }

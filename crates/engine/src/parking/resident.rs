@@ -10,7 +10,7 @@ use tidelock_protocol::layout::{FIRST_MEMORY_FILE_FD, HEAP, PAGE_BYTES, SHIM, US
 use tidelock_protocol::parking::{OWN_LIST, WINDOW};
 
 // The bits of an entry of `/proc/PID/pagemap`.
-const PM_MMAP_EXCLUSIVE: u64 = 1 << 56;
+pub const PM_MMAP_EXCLUSIVE: u64 = 1 << 56;
 pub const PM_FILE: u64 = 1 << 61;
 pub const PM_PRESENT: u64 = 1 << 63;
 const PM_ENTRY_BYTES: usize = 8;

@@ -13,8 +13,8 @@ use std::path::Path;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::parking::{Page, Slot};
-use xxhash_rust::xxh3::xxh3_64;
+use tidelock_protocol::parking::{Page, ParkedPage, Slot};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// More than LZ4 makes of any page.
 pub const PACKED_BYTES: usize = (PAGE_BYTES + Slot::UNIT_BYTES) as usize;
@@ -23,7 +23,7 @@ const SIZES: usize = (PAGE_BYTES / Slot::UNIT_BYTES) as usize + 1;
 /// Each time that the file has grown by this much, the disk must have that much more.
 const STEP_BYTES: u64 = 64 << 20;
 
-/// The hash of a page. The store holds at most one page with any hash.
+/// The 64-bit XXH3 hash of a page, which is the low half of its 128-bit one. The store holds at most one page with any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key(pub u64);
 
@@ -45,6 +45,8 @@ pub struct StoreIndex {
 struct Entry {
     slot: Slot,
     references: u32,
+    /// More bits of the hash. To compare the bytes would take a read of the disk, when memory is short.
+    more_hash: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,6 +79,15 @@ pub fn unpack_page(stored: &[u8], page: &mut Page) -> bool {
                 == Some(PAGE_BYTES as usize)
         }
     }
+}
+
+/// Returns the bytes of a `parked` page whose slot is in `file`.
+pub fn read_page(file: &File, parked: ParkedPage) -> io::Result<Page> {
+    let [mut stored, mut page]: [Page; 2] = [[0; _]; _];
+    let stored = stored.get_mut(..parked.slot.bytes.into()).ok_or(io::ErrorKind::InvalidData)?;
+    file.read_exact_at(stored, parked.slot.offset())?;
+    let is_whole = unpack_page(stored, &mut page) && xxh3_64(&page) == parked.hash;
+    if is_whole { Ok(page) } else { Err(io::ErrorKind::InvalidData.into()) }
 }
 
 impl PageStore {
@@ -114,16 +125,17 @@ impl PageStore {
 
     /// Takes a reference to `page`. Returns `None` if the store has other bytes with the same hash.
     pub fn add(&self, page: &Page) -> io::Result<Option<(Key, Slot)>> {
-        self.add_as(Key(xxh3_64(page)), page)
+        self.add_as(xxh3_128(page), page)
     }
 
-    fn add_as(&self, key: Key, page: &Page) -> io::Result<Option<(Key, Slot)>> {
+    fn add_as(&self, hash: u128, page: &Page) -> io::Result<Option<(Key, Slot)>> {
+        let (key, more_hash) = (Key(hash as u64), (hash >> 64) as u32);
         let mut shard = self.shard(key);
         let entry = match shard.entry(key) {
-            MapEntry::Occupied(entry) if self.read(entry.get().slot)? != *page => return Ok(None),
+            MapEntry::Occupied(entry) if entry.get().more_hash != more_hash => return Ok(None),
             MapEntry::Occupied(entry) => entry.into_mut(),
             MapEntry::Vacant(room) => {
-                room.insert(Entry { slot: self.write(key, page)?, references: 0 })
+                room.insert(Entry { slot: self.write(page)?, references: 0, more_hash })
             }
         };
         entry.references += 1;
@@ -148,23 +160,15 @@ impl PageStore {
         }
     }
 
-    pub fn read(&self, slot: Slot) -> io::Result<Page> {
-        let [mut stored, mut page]: [Page; 2] = [[0; _]; _];
-        let stored = &mut stored[..slot.bytes.into()];
-        self.file.read_exact_at(stored, slot.offset())?;
-        let is_whole = unpack_page(stored, &mut page) && xxh3_64(&page) as u16 == slot.check;
-        if is_whole { Ok(page) } else { Err(io::ErrorKind::InvalidData.into()) }
-    }
-
-    fn write(&self, key: Key, page: &Page) -> io::Result<Slot> {
-        let check = key.0 as u16;
+    fn write(&self, page: &Page) -> io::Result<Slot> {
+        let file = Slot::IN_STORE;
         if *page == [0; _] {
-            return Ok(Slot { unit: 0, bytes: 0, check });
+            return Ok(Slot { unit: 0, bytes: 0, file });
         }
         let mut room = [0; PACKED_BYTES];
         let length = pack_page(page, &mut room);
         let stored = &room[..length];
-        let slot = Slot { unit: self.allocate(stored.len())?, bytes: stored.len() as u16, check };
+        let slot = Slot { unit: self.allocate(stored.len())?, bytes: stored.len() as u16, file };
         self.file.write_all_at(stored, slot.offset())?;
         Ok(slot)
     }
@@ -192,6 +196,7 @@ impl PageStore {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use tidelock_protocol::parking::State;
 
     use super::*;
 
@@ -210,7 +215,8 @@ mod tests {
     fn other_bytes_with_the_same_hash_are_not_shared() {
         let store = store();
         let (key, slot) = store.add(&page(3)).unwrap().unwrap();
-        assert_eq!(store.add_as(key, &page(4)).unwrap(), None);
+        let hash = xxh3_128(&page(4)) >> 64 << 64 | u128::from(key.0);
+        assert_eq!(store.add_as(hash, &page(4)).unwrap(), None);
         assert_eq!(store.add(&page(3)).unwrap(), Some((key, slot)));
     }
 
@@ -230,7 +236,8 @@ mod tests {
             }
             prop_assert!(store.file_bytes() <= 10 * PAGE_BYTES);
             for (number, key, slot) in held {
-                prop_assert_eq!(store.read(slot).unwrap(), page(number));
+                let parked = ParkedPage::new(0, State::Parked, 0, slot, key.0);
+                prop_assert_eq!(read_page(store.file(), parked).unwrap(), page(number));
                 store.release(key);
             }
             prop_assert!(store.index.iter().all(|shard| shard.lock().is_empty()));

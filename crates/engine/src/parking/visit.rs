@@ -5,14 +5,14 @@ use std::cmp::Reverse;
 use tidelock_protocol::layout::{PAGE_BYTES, PLACES};
 use tidelock_protocol::parking::{BATCH_PAGES, ListHeader, MAX_PAGES, Names, ParkedPage, State};
 
+use super::ParkedPages;
 use super::desk::{Desk, holders};
-use super::history::{Away, History};
+use super::history::{Away, Habit, History, News};
 use super::resident::{self, Resident, ResidentPage};
-use super::{Parking, Part};
 use crate::{Error, cannot};
 
 /// Every process of a host mirrors the heap's runs, however many real mappings it has of its own.
-const MAX_HEAP_MAPPINGS: u64 = 4096;
+pub const MAX_HEAP_MAPPINGS: u64 = 4096;
 /// So few that `--disturb` often uses them up.
 const MAX_RANDOM_MAPPINGS: u64 = 400;
 const MAX_RANDOM_PAGES: usize = 2048;
@@ -28,21 +28,23 @@ pub enum Choice {
 }
 
 pub struct Outcome {
+    pub pid: u32,
     pub names: Names,
     /// The number of the new list.
     pub list: u32,
     pub parked_pages: u64,
     /// The pages that keep coming back, and have done so again since the last visit.
-    pub returned_pages: u64,
+    pub restless_pages: u64,
     pub mappings: u64,
 }
 
-impl Parking {
+impl ParkedPages {
     /// Returns `None` if the process has gone, or has declined.
     pub(super) fn visit(
         &self,
         desk: &mut Desk,
-        Part { pid, is_heap }: Part,
+        pid: u32,
+        is_heap: bool,
         choice: Choice,
     ) -> Result<Option<Outcome>, Error> {
         desk.papers().is_for_heap = is_heap.into();
@@ -62,7 +64,8 @@ impl Parking {
             .ok_or_else(|| {
                 Error::Guest("a wild write has damaged a list of parked pages".into())
             })?;
-        let (parked, returned_pages) = history.catch_up(&papers.list[..header.length as usize]);
+        let news = history.catch_up(&papers.list[..header.length as usize]);
+        let News { parked, restless_pages, .. } = &news;
 
         // A machine that hides these files gets no page parked, and the run then says what it needed.
         let Resident { mut pages, mappings } = match is_heap {
@@ -71,7 +74,7 @@ impl Parking {
         }
         .unwrap_or_default();
         // A process that waits on a doorbell in a parked page of the heap has Linux fill the hole.
-        pages.retain(|page| !is_listed(&parked, page.address));
+        pages.retain(|page| !is_listed(parked, page.address));
         let is_resident =
             |address| pages.binary_search_by_key(&address, |page| page.address).is_ok();
         history.back.retain(|back| is_resident(back.address));
@@ -82,7 +85,7 @@ impl Parking {
             _ if is_heap => MAX_HEAP_MAPPINGS,
             _ => u64::MAX,
         };
-        let other_mappings = mappings.saturating_sub(mappings_of(&parked));
+        let other_mappings = mappings.saturating_sub(mappings_of(parked));
         // Half of `vm.max_map_count` is left for the guest. After a fork Linux may not merge the mappings of
         // runs that are joined, so what they seem to give back is trusted only up to three quarters.
         let spare_mappings = |list: &[ParkedPage]| {
@@ -93,9 +96,9 @@ impl Parking {
                 .saturating_sub(mappings_of(list))
                 .min((*self.max_mappings / 4 * 3).saturating_sub(at_worst))
         };
-        let pages = within_mappings(&pages, &parked, spare_mappings(&parked) / 2);
+        let pages = within_mappings(&pages, parked, spare_mappings(parked) / 2);
 
-        let Some(list) = self.store_pages(desk, pid, &pages, &parked, &mut history)? else {
+        let Some(list) = self.store_pages(desk, pid, &pages, parked, &mut history)? else {
             return Ok(None);
         };
         let number = self.lists.lock().add(holders, history);
@@ -107,11 +110,17 @@ impl Parking {
             spare_mappings: spare_mappings(&list).try_into().unwrap_or(u32::MAX),
         };
         papers.wanted_count = 0;
+        let (parked_pages, mut report) = ((list.len() - parked.len()) as u64, self.report.lock());
+        report.visits += 1;
+        report.parked_pages += parked_pages;
+        report.returned_pages += u64::from(header.length) - parked.len() as u64;
+        drop(report);
         Ok(desk.pass(pid).then_some(Outcome {
+            pid,
             names,
             list: number,
-            parked_pages: (list.len() - parked.len()) as u64,
-            returned_pages,
+            parked_pages,
+            restless_pages: *restless_pages,
             mappings: other_mappings + mappings_of(&list),
         }))
     }
@@ -159,9 +168,10 @@ impl Parking {
             for (page, copy) in batch.iter().zip(&desk.papers().copies) {
                 let stored = self.store.add(copy).map_err(cannot("park pages on the disk"))?;
                 let Some((key, slot)) = stored else { continue };
-                let returns = history.of(page.address).map_or(0, |back| back.returns);
-                history.away.push(Away { key, since_ms, returns });
-                list.push(ParkedPage::new(page.address, State::Leaving, page.protection, slot));
+                let habit = history.of(page.address).map_or(Habit::default(), |back| back.habit);
+                history.away.push(Away { key, is_in_store: true, since_ms, habit });
+                let ResidentPage { address, protection } = *page;
+                list.push(ParkedPage::new(address, State::Leaving, protection, slot, key.0));
             }
         }
         let mut both = Vec::from_iter(list.into_iter().zip(history.away.drain(..)));
@@ -174,7 +184,7 @@ impl Parking {
 }
 
 /// Each run of parked pages splits a real mapping in three.
-fn mappings_of(list: &[ParkedPage]) -> u64 {
+pub fn mappings_of(list: &[ParkedPage]) -> u64 {
     2 * list.chunk_by(|one, next| one.address() + PAGE_BYTES == next.address()).count() as u64
 }
 

@@ -10,8 +10,9 @@ use tidelock_protocol::{HostId, Instant};
 use super::cache::Index;
 use super::errand::{Caller, Errand};
 use super::image::{Common, Image};
+use super::restore::Restorer;
 use super::{Family, Found, SnapshotCache, Snapshots, save_group};
-use crate::parking::PageStore;
+use crate::parking::ParkedPages;
 use crate::shared_memory::SharedMemory;
 use crate::{Error, Options};
 
@@ -46,7 +47,7 @@ impl HostSnapshots {
     pub fn save(
         &mut self,
         caller: Caller<'_>,
-        (inputs, parked): (&Inputs, &PageStore),
+        (inputs, parked): (&Inputs, &ParkedPages),
         Snapshots { cache, lineage, .. }: Snapshots<'_>,
         at: Instant,
         note: &[u8],
@@ -99,8 +100,8 @@ impl<'a> HostSnapshot<'a> {
     /// Makes the host's processes. Returns what its next snapshot builds on.
     pub(crate) fn restore(self, caller: Caller<'_>, host: HostId) -> Result<Index, Error> {
         let Found { name, index, reader } = &self.found;
-        let restored =
-            index.image.groups[0].restore(Errand::new(caller, Doorbell(0), host), reader, name.at);
+        let restored = Restorer { reader, parking: None, at: name.at }
+            .restore(&index.image.groups[0], Errand::new(caller, Doorbell(0), host));
         restored.map_err(|error| self.found.blame(error, self.cache))?;
         Ok(self.found.index)
     }

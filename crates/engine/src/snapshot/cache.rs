@@ -2,7 +2,7 @@
 //!
 //! A snapshot is one file, which never changes: its new [pages](super::pages), its [`Index`], and a trailer with the
 //! index's offset and checksum. Its [`Name`] says of which runs it is the beginning. Nothing is synced, since readers
-//! check every byte. When the folder is full, the files go that were used longest ago.
+//! check every byte that they use. When the folder is full, the files go that were used longest ago.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -20,11 +20,15 @@ use tidelock_untrusted::{Directory, drafts, private};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::image::Image;
-use super::pages::{PageReader, PageWriter, StoredPage};
+use super::pages::{PageReader, PageWriter, Room, StoredPage, no_room};
 
-/// The folder holds at most this much, and at most this share of the room that its disk would have without it.
+/// The folder's ordinary files take at most this much, and at most this share of the room that its disk would have
+/// without the folder.
 const MAX_BYTES: u64 = 8 << 30;
 const DISK_SHARE: u64 = 4;
+/// A file that passes those limits by itself is *large*. So many large ones are kept besides, in this share of the room.
+const MAX_LARGE_FILES: usize = 3;
+const LARGE_DISK_SHARE: u64 = 2;
 /// Small files count for more, which bounds their number too.
 const MAX_FILES: u64 = 4096;
 /// Restoring opens all the files that a snapshot needs.
@@ -60,6 +64,13 @@ pub struct Draft {
     pub pages: PageWriter,
     number: u32,
     earlier_files: BTreeMap<u32, Name>,
+}
+
+/// How much the folder's files may take.
+#[derive(Clone, Copy)]
+struct Limits {
+    ordinary_bytes: u64,
+    large_bytes: u64,
 }
 
 impl fmt::Display for Name {
@@ -143,15 +154,19 @@ impl SnapshotCache {
 
     /// Begins a snapshot that shares the pages of its `predecessor`.
     pub(super) fn draft(&self, predecessor: Option<&Index>) -> io::Result<Draft> {
-        let max_bytes = self.evict()?;
+        let Limits { ordinary_bytes, large_bytes } = self.evict()?;
         let mut earlier_files = predecessor.map(|index| index.files.clone()).unwrap_or_default();
         let number = earlier_files.last_key_value().map_or(0, |(last, _)| last + 1);
         let bytes_of = |name| Some(self.use_file(name).ok()?.metadata().ok()?.len());
-        let total_bytes =
-            |files: &BTreeMap<_, Name>| files.values().copied().filter_map(bytes_of).sum::<u64>();
+        let total_bytes = |files: &BTreeMap<_, Name>, are_large: bool| {
+            let sizes = files.values().copied().filter_map(bytes_of);
+            sizes.filter(|&bytes| (bytes > ordinary_bytes) == are_large).sum::<u64>()
+        };
         earlier_files.retain(|_, &mut name| bytes_of(name).is_some());
         // A snapshot must fit beside all the files that it needs. So a long chain keeps only those with its records.
-        if total_bytes(&earlier_files) > max_bytes / 2 || earlier_files.len() > MAX_CHAIN {
+        if total_bytes(&earlier_files, false) > ordinary_bytes / 2
+            || earlier_files.len() > MAX_CHAIN
+        {
             let records = predecessor
                 .iter()
                 .flat_map(|index| &index.image.hosts)
@@ -161,12 +176,13 @@ impl SnapshotCache {
             );
             earlier_files.retain(|number, _| needed.contains(number));
         }
-        let max_bytes = max_bytes.saturating_sub(total_bytes(&earlier_files));
+        let max_bytes = large_bytes.saturating_sub(total_bytes(&earlier_files, true));
+        let room = Room { max_bytes, reserve_bytes: ordinary_bytes };
         let known = predecessor.iter().flat_map(|index| index.image.pages());
         let known =
             known.filter(|page| page.file().is_some_and(|file| earlier_files.contains_key(&file)));
         let file = drafts::file_in(&self.path)?;
-        let pages = PageWriter::new(file.as_file().try_clone()?, number, max_bytes, known);
+        let pages = PageWriter::new(file.as_file().try_clone()?, number, room, known);
         Ok(Draft { file, pages, number, earlier_files })
     }
 
@@ -186,11 +202,15 @@ impl SnapshotCache {
         draft.file.persist(self.path.join(name.to_string()))?;
         index.files.values().rev().try_for_each(|&name| self.use_file(name).map(drop))?;
         self.evict()?;
+        if index.files.values().any(|name| self.folder.file(&name.to_string()).is_err()) {
+            self.remove(name);
+            return Err(no_room());
+        }
         Ok(index)
     }
 
-    /// Removes what doesn't fit, and returns how much the folder may hold.
-    fn evict(&self) -> io::Result<u64> {
+    /// Removes what doesn't fit.
+    fn evict(&self) -> io::Result<Limits> {
         let mut entries = self.folder.entries()?;
         entries.retain(|entry| {
             entry.name.starts_with(drafts::UNFINISHED)
@@ -198,14 +218,27 @@ impl SnapshotCache {
         });
         let used_bytes: u64 = entries.iter().map(|entry| entry.bytes).sum();
         let room = crate::machine::free_bytes(self.folder.as_file()).saturating_add(used_bytes);
-        let (max_bytes, mut total_bytes) = (MAX_BYTES.min(room / DISK_SHARE), 0);
-        entries.sort_by_key(|entry| entry.modified);
-        for entry in entries.iter().rev() {
-            total_bytes += entry.bytes.max(max_bytes / MAX_FILES);
-            if total_bytes > max_bytes {
+        let (ordinary_bytes, large_bytes) =
+            (MAX_BYTES.min(room / DISK_SHARE), room / LARGE_DISK_SHARE);
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.modified));
+        let (large, ordinary): (Vec<_>, Vec<_>) =
+            entries.iter().partition(|entry| entry.bytes > ordinary_bytes);
+        let mut total_bytes = 0;
+        for entry in ordinary {
+            total_bytes += entry.bytes.max(ordinary_bytes / MAX_FILES);
+            if total_bytes > ordinary_bytes {
                 let _another_was_quicker = self.folder.remove_file(&entry.name);
             }
         }
-        Ok(max_bytes)
+        total_bytes = 0;
+        for (index, entry) in large.into_iter().enumerate() {
+            total_bytes += entry.bytes;
+            // The latest is not lost only because its own runs park pages on the same disk.
+            let most_bytes = if index == 0 { room - ordinary_bytes } else { large_bytes };
+            if total_bytes > most_bytes || index >= MAX_LARGE_FILES {
+                let _another_was_quicker = self.folder.remove_file(&entry.name);
+            }
+        }
+        Ok(Limits { ordinary_bytes, large_bytes })
     }
 }

@@ -1,52 +1,45 @@
-//! Saves and restores one *group*: the real processes of a host, or a pack.
+//! Saves one *group*: the real processes of a host, or a pack.
 //!
 //! It takes all that Linux says a process has mapped, outside the parts that every new shim has anyway. So it needn't
 //! know whether a guest is native, counted or packed. Parked pages are saved as if they had come back.
 
 use std::fs::File;
 use std::io;
-use std::mem::take;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rangemap::{RangeMap, RangeSet};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::Instant;
 use tidelock_protocol::layout::{CODE_CACHE, HEAP, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::parking::{HEAP_LIST, MAX_PAGES, OWN_LIST, ParkedPage, State};
-use tidelock_protocol::snapshot::{MappedFile, Mapping, Portrait, ProcessPortrait, Step};
+use tidelock_protocol::snapshot::{MappedFile, Mapping, Portrait, ProcessPortrait};
 use zerocopy::{FromZeros, IntoBytes};
 
-use super::errand::Errand;
-use super::pages::{Blob, PageReader, PageWriter, StoredPage};
+use super::pages::{Blob, PageWriter, StoredPage};
 use super::process::Process;
-use super::unusable;
-use crate::Error;
-use crate::parking::PageStore;
+use crate::parking::ParkedPages;
 
-const READ: u32 = libc::PROT_READ as u32;
-const WRITE: u32 = libc::PROT_WRITE as u32;
-/// After so many pages have been restored, some may be parked again to keep the run within its budget.
-const STRIDE_PAGES: usize = 1024;
 /// Where a shared heap's list of parked pages is in the host's memory file.
-const HEAP_LIST_OFFSETS: Range<u64> = HEAP_LIST - HEAP.start..HEAP.end - HEAP.start;
+pub const HEAP_LIST_OFFSETS: Range<u64> = HEAP_LIST - HEAP.start..HEAP.end - HEAP.start;
 
 #[derive(Serialize, Deserialize)]
 pub struct Group {
     /// How much of the heap a process must reach before it can read the rest from the heap itself.
-    heap_bytes: u64,
+    pub heap_bytes: u64,
     /// In the order of their descriptors.
-    memory_files: Vec<(i32, Blob)>,
-    processes: Vec<SavedProcess>,
+    pub memory_files: Vec<(i32, Blob)>,
+    pub processes: Vec<SavedProcess>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SavedProcess {
-    identity: Vec<u8>,
+pub struct SavedProcess {
+    pub identity: Vec<u8>,
+    /// At least as many as the pages of zeros that have had a store, and are left out.
+    pub lost_zero_pages: u64,
     /// Both are in the order of their addresses. A pack's heap has pages, and no mapping.
-    mappings: Vec<Mapping>,
-    pages: Vec<StoredPage>,
+    pub mappings: Vec<Mapping>,
+    pub pages: Vec<StoredPage>,
 }
 
 /// What is the same all through a mapping, so that neighbours which continue each other are joined.
@@ -61,7 +54,7 @@ struct Traits {
 
 pub struct Saver<'a> {
     pub writer: &'a PageWriter,
-    pub parked: &'a PageStore,
+    pub parked: &'a ParkedPages,
     pub place: u64,
     pub is_pack: bool,
     /// See [`Process::own_pages`].
@@ -126,6 +119,7 @@ impl Saver<'_> {
             page.address = page.address.wrapping_sub(heap_start);
             blob.pages.push(page);
         }
+        blob.pages.sort_by_key(|page| page.address);
         Ok(blob)
     }
 
@@ -136,7 +130,7 @@ impl Saver<'_> {
                 let first = parked.partition_point(|page| page.address() < ranges[0].start);
                 let mut pages = into.as_chunks_mut().0.iter_mut().zip(&parked[first..]);
                 pages.try_for_each(|(page, parked)| {
-                    self.parked.read(parked.slot).map(|bytes| *page = bytes)
+                    self.parked.read(*parked).map(|bytes| *page = bytes)
                 })
             },
         )
@@ -167,12 +161,19 @@ impl Saver<'_> {
         let is_unused_heap = |pages: &Range<u64>| pages.end == self.place + HEAP.end;
         let private =
             layout.iter().filter(|(pages, traits)| !traits.is_shared && !is_unused_heap(pages));
-        let mut own =
-            process.own_pages(&private.map(|(pages, _)| pages.clone()).collect(), self.may_scan)?;
+        let private = private.map(|(pages, _)| pages.clone()).collect();
+        let mut own = process.own_pages(&private, self.may_scan)?;
         own.retain(|&address| !is_among(&parked, address));
 
         let mut pages = self.writer.store(&own, |ranges, into| process.read(ranges, into))?;
-        pages.extend(self.save_parked(&parked)?);
+        let zeros = pages.iter().filter(|page| page.is_zero());
+        let zeros = zeros.map(|page| page.address..page.address + PAGE_BYTES).collect();
+        let mut lost_zero_pages =
+            process.count_stored(&zeros, self.may_scan, portrait.has_forked)?;
+        let parked = self.save_parked(&parked)?;
+        lost_zero_pages += parked.iter().filter(|page| page.is_zero()).count() as u64;
+        lost_zero_pages = lost_zero_pages.saturating_add(portrait.lost_zero_pages);
+        pages.extend(parked);
         // Zeros must be kept where they hide a file's bytes.
         let is_in_file =
             |address| layout.get(&address).is_some_and(|traits| traits.file != MappedFile::None);
@@ -184,7 +185,8 @@ impl Saver<'_> {
                 let offset = shift.map_or(0, |shift| pages.start.wrapping_add(shift));
                 Mapping { pages, protection, is_shared, file, offset }
             });
-        Ok(SavedProcess { identity: portrait.identity, mappings: mappings.collect(), pages })
+        let (identity, mappings) = (portrait.identity, mappings.collect());
+        Ok(SavedProcess { identity, lost_zero_pages, mappings, pages })
     }
 }
 
@@ -218,72 +220,5 @@ impl Group {
         let pages = self.processes.iter().flat_map(|process| &process.pages);
         let mut seen = FxHashSet::default();
         pages.filter(|page| !seen.insert(page.address_and_key())).count() as u64 * PAGE_BYTES
-    }
-
-    /// Makes the group's processes, as they were `at` that time. None of them exists yet.
-    pub fn restore(
-        &self,
-        mut errand: Errand<'_>,
-        reader: &PageReader,
-        at: Instant,
-    ) -> Result<(), Error> {
-        if errand.is_for_pack() {
-            self.memory_files
-                .iter()
-                .try_for_each(|&(fd, _)| errand.add_step(&Step::CreateMemoryFile(fd)))?;
-        }
-        errand.add_step(&Step::OpenHeap(self.heap_bytes))?;
-        for (index, saved) in self.processes.iter().enumerate() {
-            if index > 0 {
-                errand.add_step(&Step::Fork)?;
-            }
-            for mapping in &saved.mappings {
-                let protection =
-                    if saved.must_unlock(mapping) { READ | WRITE } else { mapping.protection };
-                errand.add_step(&Step::Map(Mapping { protection, ..mapping.clone() }))?;
-            }
-            let process = Process::new(errand.take_steps()?).map_err(unusable)?;
-            for (fd, blob) in self.memory_files.iter().filter(|_| index == 0) {
-                process
-                    .memory_file(*fd)
-                    .and_then(|file| reader.load_file(blob, &file))
-                    .map_err(unusable)?;
-            }
-            let load = |pages| {
-                reader.load(pages, |ranges, bytes| process.write(ranges, bytes)).map_err(unusable)
-            };
-            // A pack's heap has huge pages, of which parking could take parts that have yet to be written.
-            let [start, end] =
-                [HEAP.start, HEAP.end].map(|offset| saved.index_of(errand.shared().place + offset));
-            load(&saved.pages[start..end])?;
-            let mut uncounted_bytes = (end - start) as u64 * PAGE_BYTES;
-            for pages in [&saved.pages[..start], &saved.pages[end..]]
-                .iter()
-                .flat_map(|rest| rest.chunks(STRIDE_PAGES))
-            {
-                load(pages)?;
-                errand.account_for(pages.len() as u64 * PAGE_BYTES + take(&mut uncounted_bytes));
-            }
-            for mapping in saved.mappings.iter().filter(|mapping| saved.must_unlock(mapping)) {
-                errand.add_step(&Step::Protect(mapping.pages.clone(), mapping.protection))?;
-            }
-            errand.add_step(&Step::Become(&saved.identity))?;
-        }
-        errand.add_step(&Step::Resume(at))?;
-        errand.take_steps().map(drop)
-    }
-}
-
-impl SavedProcess {
-    /// The index of the first page from `address` on.
-    fn index_of(&self, address: u64) -> usize {
-        self.pages.partition_point(|page| page.address < address)
-    }
-
-    /// Whether pages are to be written to a mapping that doesn't allow it.
-    fn must_unlock(&self, mapping: &Mapping) -> bool {
-        let first = self.index_of(mapping.pages.start);
-        mapping.protection & WRITE == 0
-            && self.pages.get(first).is_some_and(|page| page.address < mapping.pages.end)
     }
 }

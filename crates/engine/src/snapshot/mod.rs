@@ -6,11 +6,12 @@
 //!
 //! A snapshot is only a cache, and the engine alone decides which one fits. Its name holds a hash of the build, the
 //! machine and the options, and one of all of the world that can have acted by then. The inputs are asked for again, and
-//! every byte is checked. Whatever goes wrong in saving or restoring costs only time. See journal/snapshots.md.
+//! every page is checked when it is read. Whatever goes wrong in saving or restoring costs only time. See journal/snapshots.md.
 
 mod alone;
 mod cache;
 mod errand;
+mod forecast;
 mod group;
 mod helpers;
 mod image;
@@ -18,6 +19,7 @@ mod maker;
 mod pages;
 mod past;
 mod process;
+mod restore;
 mod run;
 
 use std::io;
@@ -36,8 +38,9 @@ pub use self::errand::Caller;
 use self::errand::Errand;
 use self::group::{Group, Saver};
 use self::pages::{PageReader, PageWriter};
+pub use self::process::count_own_pages;
 pub use self::run::{RunSnapshots, SnapshotReport};
-use crate::parking::PageStore;
+use crate::parking::ParkedPages;
 use crate::shared_memory::SharedMemory;
 use crate::{Change, Error, Options, guests};
 
@@ -162,7 +165,7 @@ fn unusable(cause: io::Error) -> Error {
 fn save_group(
     mut errand: Errand<'_>,
     writer: &PageWriter,
-    parked: &PageStore,
+    parked: &ParkedPages,
 ) -> Result<io::Result<Group>, Error> {
     let (shared, is_pack) = (errand.shared(), errand.is_for_pack());
     let may_scan = !shared.control_block().setup.is_disturbed || fastrand::bool();

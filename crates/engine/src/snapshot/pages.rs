@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -17,9 +18,10 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::parking::{Page, Slot};
+use tidelock_protocol::parking::{Page, ParkedPage, Slot, State};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::forecast::Forecast;
 use super::helpers::Helpers;
 use crate::parking::{PACKED_BYTES, pack_page, unpack_page};
 
@@ -54,7 +56,7 @@ pub struct StoredPage {
 /// Some bytes, or a sparse file. Pages of zeros are left out.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Blob {
-    bytes: u64,
+    pub bytes: u64,
     pub pages: Vec<StoredPage>,
 }
 
@@ -78,6 +80,17 @@ impl StoredPage {
     /// The number of the file that has its bytes.
     pub fn file(&self) -> Option<u32> {
         (!self.is_zero()).then_some(self.location.file)
+    }
+
+    /// Returns the entry of a list that parks it at `address`, if it can be read from the file with this `number`.
+    pub fn parked_in(&self, number: u32, address: u64, protection: u32) -> Option<ParkedPage> {
+        static ZEROS: LazyLock<Key> = LazyLock::new(|| key_of(&[0; _]));
+        let Location { file, unit, bytes } = self.location;
+        let slot = Slot { unit, bytes, file: Slot::IN_SNAPSHOT };
+        // The low half of XXH3's 128 bits are its 64, for anything as long as a page.
+        let hash = u128::from_ne_bytes(if self.is_zero() { *ZEROS } else { self.key }) as u64;
+        (self.is_zero() || file == number)
+            .then(|| ParkedPage::new(address, State::Parked, protection, slot, hash))
     }
 }
 
@@ -122,12 +135,25 @@ fn with_buffers<T>(work: impl FnOnce(&mut Buffers) -> T) -> T {
     result
 }
 
+/// How much of its disk a file may take.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub max_bytes: u64,
+    /// What must stay free, since other processes may be filling the disk too, and the traces come first.
+    pub reserve_bytes: u64,
+}
+
+pub fn no_room() -> io::Error {
+    io::Error::other("the cache of snapshots has no room for it")
+}
+
 /// Adds pages to one file, from any number of threads.
 pub struct PageWriter {
     file: File,
     number: u32,
     end: AtomicU64,
-    max_bytes: u64,
+    room: Room,
+    forecast: Mutex<Forecast>,
     known: [Mutex<FxHashMap<Key, Location>>; SHARDS],
     pub helpers: Helpers,
 }
@@ -137,7 +163,7 @@ impl PageWriter {
     pub fn new<'a>(
         file: File,
         number: u32,
-        max_bytes: u64,
+        room: Room,
         known: impl Iterator<Item = &'a StoredPage>,
     ) -> Self {
         let shards = std::array::from_fn(|_| Mutex::default());
@@ -145,7 +171,8 @@ impl PageWriter {
             file,
             number,
             end: 0.into(),
-            max_bytes,
+            room,
+            forecast: Mutex::default(),
             known: shards,
             helpers: Helpers::default(),
         };
@@ -161,12 +188,40 @@ impl PageWriter {
     pub fn append(&self, bytes: &[u8]) -> io::Result<u64> {
         let offset = self.end.fetch_add(bytes.len() as u64, Relaxed);
         let end = offset + bytes.len() as u64;
-        // Other processes may be filling the disk too, and the traces come first.
-        let is_crowded = || crate::machine::free_bytes(&self.file) < self.max_bytes;
-        if end > self.max_bytes || offset / LOOK_BYTES != end / LOOK_BYTES && is_crowded() {
-            return Err(io::Error::other("the cache of snapshots has no room for it"));
+        let is_look_due = offset / LOOK_BYTES != end / LOOK_BYTES;
+        if end > self.room.max_bytes || is_look_due && end > self.room_bytes(offset) {
+            return Err(no_room());
         }
         self.file.write_all_at(bytes, offset).map(|()| offset)
+    }
+
+    /// Returns the size that the file may reach, which has `bytes` now.
+    fn room_bytes(&self, bytes: u64) -> u64 {
+        let free_bytes = crate::machine::free_bytes(&self.file);
+        self.room.max_bytes.min(bytes + free_bytes.saturating_sub(self.room.reserve_bytes))
+    }
+
+    /// About so many `bytes` of pages are about to be stored. That will fail as soon as it is clear that they can't fit.
+    pub fn expect(&self, bytes: u64) {
+        *self.forecast.lock() = Forecast::new(bytes / PAGE_BYTES);
+    }
+
+    /// So many more `pages` have been stored.
+    fn judge_room(&self, pages: usize) -> io::Result<()> {
+        let bytes = self.end.load(Relaxed);
+        let Some(likely_bytes) = self.forecast.lock().add(pages as u64, bytes) else {
+            return Ok(());
+        };
+        let room_bytes = self.room_bytes(bytes);
+        // A forecast may well be wrong by a fifth.
+        if likely_bytes - likely_bytes / 5 <= room_bytes {
+            return Ok(());
+        }
+        let [likely, room, written] = [likely_bytes, room_bytes, bytes].map(|bytes| bytes >> 20);
+        Err(io::Error::other(format!(
+            "{}: it would take about {likely} MiB of {room}, as its first {written} MiB have shown",
+            no_room()
+        )))
     }
 
     /// Stores the pages at these `addresses`. `read` fills a buffer with the bytes of some ranges.
@@ -226,7 +281,7 @@ impl PageWriter {
             location.unit += first_unit;
             self.shard(*key).insert(*key, *location);
         }
-        Ok(())
+        self.judge_room(pages.len())
     }
 
     pub fn store_bytes(&self, bytes: &[u8]) -> io::Result<Blob> {
@@ -282,6 +337,16 @@ pub struct PageReader {
 impl PageReader {
     pub fn new(files: BTreeMap<u32, File>) -> Self {
         Self { files, helpers: Helpers::default() }
+    }
+
+    /// Returns the number of the largest file.
+    pub fn largest_file(&self) -> Option<u32> {
+        let bytes = |number: &u32| self.file(*number).metadata().map_or(0, |file| file.len());
+        self.files.keys().copied().max_by_key(bytes)
+    }
+
+    pub fn file(&self, number: u32) -> &File {
+        &self.files[&number]
     }
 
     /// Gives `write` the bytes of the `pages` in batches, in any order, with the ranges that each batch makes up.
@@ -382,7 +447,8 @@ mod tests {
             let files = [(); 2].map(|()| tempfile::tempfile().unwrap());
             let store = |number: usize, known: &Blob| {
                 let file = files[number].try_clone().unwrap();
-                PageWriter::new(file, number as u32, u64::MAX, known.pages.iter()).store_bytes(&bytes).unwrap()
+                let room = Room { max_bytes: u64::MAX, reserve_bytes: 0 };
+                PageWriter::new(file, number as u32, room, known.pages.iter()).store_bytes(&bytes).unwrap()
             };
             let second = store(1, &store(0, &Blob::default()));
             let [first_bytes, second_bytes] = files.each_ref().map(|file| file.metadata().unwrap().len());

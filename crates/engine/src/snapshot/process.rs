@@ -9,13 +9,16 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use rangemap::RangeSet;
+use tidelock_protocol::debug::decode;
 use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::mailbox::Mailbox;
+use tidelock_protocol::parking::OwnPages;
 use tidelock_protocol::snapshot::{MappedFile, Mapping};
 use tidelock_protocol::spill::WINDOWS;
 
 use super::pages::{length_of, pages_in, read_ranges};
 use crate::guests;
-use crate::parking::{MapsLine, PM_FILE, PM_PRESENT};
+use crate::parking::{MapsLine, PM_FILE, PM_MMAP_EXCLUSIVE, PM_PRESENT};
 
 const MEMORY_FILE_NAME: &str = "/memfd:tidelock-store";
 const INPUTS_NAME: &str = "/memfd:tidelock-inputs";
@@ -31,6 +34,7 @@ const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610_u32 as libc::Ioctl;
 const PAGE_IS_FILE: u64 = 1 << 2;
 const PAGE_IS_PRESENT: u64 = 1 << 3;
 const PAGE_IS_SWAPPED: u64 = 1 << 4;
+const PAGE_IS_PFNZERO: u64 = 1 << 5;
 
 #[derive(Default)]
 #[repr(C)]
@@ -90,9 +94,36 @@ impl Process {
     /// The pages among its `private` mappings that are in no file. If it `may_scan`, it tries a way that takes no time
     /// for what is untouched, and that Linux lacks before 6.7.
     pub fn own_pages(&self, private: &RangeSet<u64>, may_scan: bool) -> io::Result<Vec<u64>> {
+        self.find_pages(private, may_scan.then_some(PAGE_IS_FILE), PM_PRESENT)
+    }
+
+    /// Counts the pages among some `anonymous` ones that have had a store. A page that was only read shows Linux's one
+    /// page of zeros. Without a scan that looks like a page which is shared, so it counts if the process `has_forked`.
+    pub fn count_stored(
+        &self,
+        anonymous: &RangeSet<u64>,
+        may_scan: bool,
+        has_forked: bool,
+    ) -> io::Result<u64> {
+        if anonymous.is_empty() {
+            return Ok(0);
+        }
+        let required = PM_PRESENT | if has_forked { 0 } else { PM_MMAP_EXCLUSIVE };
+        let excluded = may_scan.then_some(PAGE_IS_FILE | PAGE_IS_PFNZERO);
+        Ok(self.find_pages(anonymous, excluded, required)?.len() as u64)
+    }
+
+    /// Finds the pages that are swapped out, and those in memory that a scan has in no `excluded` category, or else whose
+    /// entries have the `required` bits.
+    fn find_pages(
+        &self,
+        private: &RangeSet<u64>,
+        excluded: Option<u64>,
+        required: u64,
+    ) -> io::Result<Vec<u64>> {
         let pagemap = self.open("pagemap")?;
-        let scanned = may_scan.then(|| scan(&pagemap, private).ok()).flatten();
-        scanned.map_or_else(|| read_entries(&pagemap, private), Ok)
+        let scanned = excluded.and_then(|excluded| scan(&pagemap, private, excluded).ok());
+        scanned.map_or_else(|| read_entries(&pagemap, private, required), Ok)
     }
 
     /// Fills a buffer from some ranges of its memory, whatever their protection.
@@ -117,6 +148,15 @@ impl Process {
             _ => Err(io::Error::other("a guest's page is out of reach")),
         }
     }
+}
+
+/// Answers the [`OwnPages`] in a host's `mailbox`. If Linux doesn't say, any number of them may have had a store.
+pub fn count_own_pages(mailbox: &mut Mailbox) {
+    let count = decode(mailbox.part.contents()).and_then(|OwnPages { pid, has_forked, ranges }| {
+        let ranges = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+        Process::new(pid).ok()?.count_stored(&ranges, true, has_forked).ok()
+    });
+    mailbox.report.question = count.unwrap_or(u64::MAX);
 }
 
 /// Adds the `wanted` parts of a line of `/proc/PID/maps`. Returns `None` if they couldn't be made again.
@@ -147,15 +187,15 @@ fn add_mapping(
     Some(())
 }
 
-fn scan(pagemap: &File, private: &RangeSet<u64>) -> io::Result<Vec<u64>> {
+fn scan(pagemap: &File, private: &RangeSet<u64>, excluded: u64) -> io::Result<Vec<u64>> {
     let (mut pages, mut regions) = (Vec::new(), [[0_u64; 3]; 256]);
     let mut request = PmScanArg {
         size: size_of::<PmScanArg>() as u64,
         start: private.first().map_or(0, |first| first.start),
         end: private.last().map_or(0, |last| last.end),
         vec_len: regions.len() as u64,
-        category_inverted: PAGE_IS_FILE,
-        category_mask: PAGE_IS_FILE,
+        category_inverted: excluded,
+        category_mask: excluded,
         category_anyof_mask: PAGE_IS_PRESENT | PAGE_IS_SWAPPED,
         ..PmScanArg::default()
     };
@@ -174,7 +214,7 @@ fn scan(pagemap: &File, private: &RangeSet<u64>) -> io::Result<Vec<u64>> {
     Ok(pages)
 }
 
-fn read_entries(pagemap: &File, private: &RangeSet<u64>) -> io::Result<Vec<u64>> {
+fn read_entries(pagemap: &File, private: &RangeSet<u64>, required: u64) -> io::Result<Vec<u64>> {
     if private.iter().map(length_of).sum::<usize>() as u64 > MAX_READ_BYTES {
         return Err(io::Error::other(
             "before Linux 6.7, a guest that maps terabytes can't be saved",
@@ -186,7 +226,9 @@ fn read_entries(pagemap: &File, private: &RangeSet<u64>) -> io::Result<Vec<u64>>
             let piece = start..range.end.min(start + READ_BYTES);
             entries.resize(length_of(&piece) / PAGE_BYTES as usize, [0; 8]);
             pagemap.read_exact_at(entries.as_flattened_mut(), start / PAGE_BYTES * 8)?;
-            let is_own = |entry: u64| entry & (PM_PRESENT | PM_SWAP) != 0 && entry & PM_FILE == 0;
+            let is_own = |entry: u64| {
+                (entry & required == required || entry & PM_SWAP != 0) && entry & PM_FILE == 0
+            };
             let own = pages_in(piece)
                 .zip(&entries)
                 .filter(|&(_, &entry)| is_own(u64::from_le_bytes(entry)));

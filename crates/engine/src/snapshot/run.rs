@@ -20,9 +20,10 @@ use super::group::Group;
 use super::image::{Common, Image, Traffic};
 use super::maker::Maker;
 use super::pages::{Blob, PageWriter};
+use super::restore::Restorer;
 use super::{Family, Found, Snapshots, save_group, unusable};
 use crate::census::Census;
-use crate::parking::Thrift;
+use crate::parking::{ParkedPages, Thrift};
 use crate::placement::Pack;
 use crate::router::Router;
 use crate::run_state::RunState;
@@ -34,7 +35,9 @@ use crate::{Change, Error, Options, Packing, WATCH_PERIOD, machine};
 const COST_OF_A_PROCESS: Duration = Duration::from_micros(1500);
 const COST_OF_A_MIB: Duration = Duration::from_micros(3000);
 /// So many guests stand for all, in guessing that.
-const SAMPLE: usize = 32;
+const SAMPLE: usize = 256;
+/// A snapshot with fewer bytes of pages is copied whole, and none is left parked in its file.
+const MIN_PARKED_BYTES: u64 = 64 << 20;
 
 /// What a run has done with snapshots.
 #[derive(Clone, Debug, Default)]
@@ -61,6 +64,8 @@ pub struct RunSnapshots<'a> {
     memory_budget_bytes: Option<u64>,
     /// The snapshot at which the run begins, until it has been restored.
     found: RwLock<Option<Found>>,
+    /// Its name, and the number of the file in which its pages are left, if they are.
+    parked_in: Option<(Name, u32)>,
     /// The next snapshot, if one is to come. It takes the hosts' records as they are made.
     draft: RwLock<Option<Draft>>,
     /// By host.
@@ -176,7 +181,13 @@ impl<'a> RunSnapshots<'a> {
             ..Progress::default()
         };
         let draft = progress.next_draft(&family, found.as_ref().map(|found| &found.index));
+        let parked_in = found.as_ref().and_then(|Found { name, index, reader }| {
+            let is_large = index.image.pages().count() as u64 * PAGE_BYTES >= MIN_PARKED_BYTES;
+            let is_wanted = if options.is_disturbed { fastrand::bool() } else { is_large };
+            Some((*name, reader.largest_file().filter(|_| is_wanted)?))
+        });
         Ok(Self {
+            parked_in,
             wanted,
             family,
             is_in_use: found.is_some() || draft.is_some(),
@@ -200,13 +211,24 @@ impl<'a> RunSnapshots<'a> {
 
     /// No guest has been launched yet.
     pub fn restore_common(&self, shared: &mut SharedMemory) -> Result<(), Error> {
-        let restored = self.found.read().iter().try_for_each(|found| found.restore_common(shared));
-        restored.map_err(|error| self.blame(error))
+        let found = self.found.read();
+        let Some(found) = &*found else { return Ok(()) };
+        if let Some((_, number)) = self.parked_in {
+            ParkedPages::offer_snapshot(shared, found.reader.file(number));
+        }
+        found.restore_common(shared).map_err(|error| self.blame(error, shared))
     }
 
     /// Returns what to report of an `error` that has ended the attempt.
-    pub fn blame(&self, error: Error) -> Error {
-        match (error, &*self.found.read()) {
+    pub fn blame(&self, error: Error, shared: &SharedMemory) -> Error {
+        if let Some((name, _)) = self.parked_in
+            && shared.control_block().parking.is_snapshot_damaged.load(Relaxed) != 0
+            && matches!(error, Error::GuestLost(_))
+        {
+            self.wanted.cache.remove(name);
+            return Change::AvoidSnapshot { at: name.at, cause: "a page is damaged".into() }.into();
+        }
+        match (error, &*self.found.read_recursive()) {
             (Error::Machine(cause) | Error::OverBudget(cause), _) if self.is_in_use => {
                 Change::UseNoSnapshots { cause }.into()
             }
@@ -261,7 +283,11 @@ impl<'a> RunSnapshots<'a> {
             cpu: state.cores.of(worker),
             check: &|| state.check(),
         };
-        while let number = self.next_group.fetch_add(1, Relaxed)
+        let count = state.placement.processes.count() as usize;
+        let stride = spreading_stride(count);
+        while let index = self.next_group.fetch_add(1, Relaxed)
+            && index < count
+            && let number = index * stride % count
             && let Some(hosts) = state.placement.hosts_of_process(number)
         {
             state.check()?;
@@ -285,8 +311,12 @@ impl<'a> RunSnapshots<'a> {
         let found = self.found.read();
         let Some(Found { name, index, reader }) = &*found else { return Ok(()) };
         let load = |blob| reader.load_bytes(blob).map_err(unusable);
+        let number = self.parked_in.map(|(_, number)| number);
+        let number = number.filter(|&number| state.parked.adopt_snapshot(reader.file(number)));
+        let parking = number.map(|number| (&*state.parked, number));
+        let restorer = Restorer { reader, parking, at: name.at };
         self.share_groups(state, worker, |number, hosts, errand| {
-            index.image.groups[number].restore(errand, reader, name.at)?;
+            restorer.restore(&index.image.groups[number], errand)?;
             for &host in hosts {
                 let Traffic { records, in_flight, transcript } = &index.image.hosts[host.index()];
                 records.iter().try_for_each(|frames| state.give_to_sink(host, &load(frames)?))?;
@@ -349,18 +379,27 @@ impl<'a> RunSnapshots<'a> {
         if state.scheduler.has_stopped_host() || progress.report.failure.is_some() {
             return false;
         }
-        if !self.wanted.saves_at_any_cost && progress.busy >= progress.cost {
-            let mut census = Census::sampled(std::process::id(), SAMPLE);
-            census.measure(0);
+        if progress.busy < progress.cost {
+            return false;
+        }
+        let mut census = Census::sampled(std::process::id(), SAMPLE);
+        census.measure(0);
+        let bytes = census.guests_bytes() + state.parked.bytes(0);
+        if !self.wanted.saves_at_any_cost {
             progress.cost = COST_OF_A_PROCESS * census.guest_count() as u32
-                + COST_OF_A_MIB * (census.guests_bytes() >> 20) as u32;
+                + COST_OF_A_MIB * (bytes >> 20) as u32;
         }
-        progress.busy >= progress.cost && {
-            let name = self.family.name(progress.next_pause());
-            let is_twin = |other: &Name| (other.at, other.past) == (name.at, name.past);
-            let others = self.wanted.cache.list(name.family);
-            !others.iter().any(|other| is_twin(other) && !progress.passed_over.contains(other))
+        let name = self.family.name(progress.next_pause());
+        let is_new_twin = |other: &Name| {
+            (other.at, other.past) == (name.at, name.past) && !progress.passed_over.contains(other)
+        };
+        if progress.busy < progress.cost
+            || self.wanted.cache.list(name.family).iter().any(is_new_twin)
+        {
+            return false;
         }
+        self.draft.read().iter().for_each(|draft| draft.pages.expect(bytes));
+        true
     }
 
     fn save(
@@ -473,6 +512,15 @@ impl<'a> RunSnapshots<'a> {
         };
         self.wanted.cache.publish(draft, self.family.name(at), image)
     }
+}
+
+/// Returns a stride by which all numbers below `count` come up once, and any first few are spread evenly, as a forecast
+/// of the snapshot's size needs.
+fn spreading_stride(count: usize) -> usize {
+    let is_coprime = |stride: &usize| {
+        (2..=*stride).all(|factor| !(stride.is_multiple_of(factor) && count.is_multiple_of(factor)))
+    };
+    ((count * 618 / 1000).max(1)..).find(is_coprime).expect("one more than `count` is coprime")
 }
 
 impl Progress {

@@ -6,10 +6,10 @@ use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_NONE};
 use syscalls::{Errno, Sysno};
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::parking::{ParkedPage, State};
+use tidelock_protocol::parking::State;
 
 use super::list::{self, List};
-use super::{shared_heap, unvisited, visit, wait_for_room};
+use super::{shared_heap, stores, unvisited, visit, wait_for_room};
 use crate::{bytes, linux};
 
 #[inline(always)]
@@ -39,6 +39,7 @@ type Call<'a> = dyn Fn() -> Result<usize, Errno> + 'a;
 /// The child counts as a holder of the list before it exists, so the engine never finds the list unheld.
 fn fork(make: &Call) -> Result<usize, Errno> {
     visit::count_holder(1);
+    stores::past().update(|past| stores::Past { has_forked: true, ..past });
     let pid = make()?;
     if pid == 0 {
         shared_heap::let_go();
@@ -103,9 +104,7 @@ fn protect(pages: Range<u64>, protection: u32) -> Result<usize, Errno> {
         list::protect(start..list::pages_of(run).start, protection)?;
         start = list::pages_of(run).end;
         for entry in run {
-            entry.update(|page| {
-                ParkedPage::new(page.address(), page.state(), protection, page.slot)
-            });
+            entry.update(|page| page.with_protection(protection));
         }
     }
     list::protect(start..pages.end.max(start), protection)

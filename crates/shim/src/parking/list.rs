@@ -127,7 +127,7 @@ pub fn pages_of(run: Run) -> Range<u64> {
 
 pub fn set_state(run: Run, state: State) {
     for entry in run {
-        entry.update(|page| ParkedPage::new(page.address(), state, page.protection(), page.slot));
+        entry.update(|page| page.with_state(state));
     }
 }
 
@@ -150,29 +150,32 @@ pub fn restore_protections(run: Run, current: u32) -> Result<usize, Errno> {
 /// If the process has too many real mappings to begin, this fails and the run stays parked.
 pub fn bring_back(run: Run) -> Result<usize, Errno> {
     protect(pages_of(run), READ_WRITE)?;
-    let time = Slot { unit: board().now_ms.load(Relaxed), ..Slot::default() };
+    let now_ms = board().now_ms.load(Relaxed);
     // Another process may be watching a word of a shared page, and must not see the decoder's scribbles.
     let mut bytes = [0; _];
     for entry in run {
-        let page = entry.get();
-        read(page.slot, &mut bytes);
+        let mut page = entry.get();
+        read(page, &mut bytes);
         // SAFETY: the page is writable, and gets the bytes that all its users believe it to have.
         unsafe { (page.address() as *mut Page).copy_from_nonoverlapping(&bytes, 1) };
-        entry.set(ParkedPage::new(page.address(), State::CameBack, page.protection(), time));
+        page.slot.unit = now_ms;
+        entry.set(page.with_state(State::CameBack));
     }
     Ok(linux::must(Sysno::mprotect, restore_protections(run, READ_WRITE)))
 }
 
-fn read(slot: Slot, page: &mut Page) {
+fn read(ParkedPage { slot, hash, .. }: ParkedPage, page: &mut Page) {
     let mut buffer: Page = [0; _];
     let stored = &mut buffer[..slot.bytes.into()];
-    if !stored.is_empty() {
-        let store = state().store.get().expect("a process with no store parks nothing") as usize;
-        let arguments = [store, stored.as_mut_ptr() as usize, stored.len(), slot.offset() as usize];
-        // SAFETY: it writes only the slice.
-        linux::must(Sysno::pread64, unsafe { linux::direct(Sysno::pread64, &arguments) });
-    }
-    if !Slot::decode(stored, page) || xxh3_64(page) as u16 != slot.check {
+    let files = state().files.get().expect("a process with no store parks nothing");
+    let fd = files[usize::from(slot.file)] as usize;
+    let arguments = [fd, stored.as_mut_ptr() as usize, stored.len(), slot.offset() as usize];
+    // SAFETY: it writes only the slice.
+    let is_read = stored.is_empty() || unsafe { linux::direct(Sysno::pread64, &arguments) }.is_ok();
+    if !is_read || !Slot::decode(stored, page) || xxh3_64(page) != hash {
+        if slot.file == Slot::IN_SNAPSHOT {
+            board().is_snapshot_damaged.store(1, Relaxed);
+        }
         blame_machine(format_args!(
             "a parked page came back damaged; check this machine's disk and memory"
         ));

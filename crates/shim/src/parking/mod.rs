@@ -7,6 +7,7 @@
 pub mod calls;
 mod list;
 pub mod shared_heap;
+pub mod stores;
 mod visit;
 
 use core::cell::Cell;
@@ -16,10 +17,10 @@ use core::sync::atomic::{AtomicBool, compiler_fence};
 use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, FUTEX_WAIT, O_RDONLY, SEGV_ACCERR, SIGSEGV};
 use tidelock_kernel::platform::Exception;
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::parking::{Board, ListHeader, Names};
+use tidelock_protocol::parking::{Board, ListHeader, Names, Slot};
 
 use self::list::List;
-pub use self::visit::on_summons;
+pub use self::visit::{adopt_list, on_summons, open_list};
 use crate::doorbell;
 use crate::linux::{self, attempt, clock_ns};
 use crate::process::this;
@@ -32,14 +33,15 @@ pub struct Parking {
     /// Set while it waits for room. Were each tick to wait too, their frames would overflow the stack.
     is_waiting: AtomicBool,
     heap: shared_heap::View,
-    /// The page store, which is open for reading only.
-    store: Cell<Option<i32>>,
+    /// The files with parked pages, by [`Slot::file`]. They are open for reading only.
+    files: Cell<Option<[i32; Slot::FILES]>>,
     /// That of the list of private pages.
     header: Cell<ListHeader>,
     /// The end of the pages that the last fault brought back, and their number.
     last_fault: Cell<(u64, usize)>,
     faults: Cell<u64>,
     names: Cell<Names>,
+    past: Cell<stores::Past>,
 }
 
 impl Parking {
@@ -48,11 +50,12 @@ impl Parking {
             is_busy: AtomicBool::new(false),
             is_waiting: AtomicBool::new(false),
             heap: shared_heap::View::new(),
-            store: Cell::new(None),
+            files: Cell::new(None),
             header: Cell::new(ListHeader::EMPTY),
             last_fault: Cell::new((0, 0)),
             faults: Cell::new(0),
             names: Cell::new(Names { host: [0; _], program: [0; _] }),
+            past: Cell::new(stores::Past::NONE),
         }
     }
 }
@@ -89,12 +92,27 @@ fn charged(times: u64, work: impl FnOnce()) {
 /// The first process calls this, before the filter forbids it. A process with no store declines every visit.
 pub fn open_store() {
     set_names("", b"tidelock");
-    let fd @ 1.. = board().store_fd.load(Relaxed) else { return };
-    state().store.set(linux::open_engines_file(fd, O_RDONLY));
+    let open = |file: u16| {
+        let engines = &board().files[usize::from(file)];
+        let fd = Some(engines.load(Relaxed)).filter(|&fd| fd > 0);
+        let own = fd.and_then(|fd| linux::open_engines_file(fd, O_RDONLY));
+        if own.is_none() {
+            engines.store(0, Relaxed);
+        }
+        own
+    };
+    let Some(store) = open(Slot::IN_STORE) else { return };
+    // A pack's memory files get the next descriptors, and must get the same ones when it is restored.
+    let snapshot = open(Slot::IN_SNAPSHOT).or_else(|| open(Slot::IN_STORE));
+    state().files.set(snapshot.map(|snapshot| [store, snapshot]));
 }
 
 /// Notes what the process is about to run, in case the run has to say who took its memory.
 pub fn set_names(host: &str, path: &[u8]) {
+    // A pack's other guests go on, and no pack forks.
+    let lost_zero_pages =
+        if crate::pack::is_packed() { state().past.get().lost_zero_pages } else { 0 };
+    state().past.set(stores::Past { has_forked: false, lost_zero_pages });
     let padded = |name: &[u8]| core::array::from_fn(|index| name.get(index).copied().unwrap_or(0));
     let program = path.rsplit(|&byte| byte == b'/').next().unwrap_or(path);
     state().names.set(match crate::pack::is_packed() {
@@ -127,7 +145,7 @@ pub fn catch(info: &SignalInfo, context: &SignalContext) -> bool {
 
 /// Waits while the engine makes room. A process that grows soon calls this: at a tick, a fault or a new mapping.
 pub fn wait_for_room() {
-    if state().store.get().is_none()
+    if state().files.get().is_none()
         || state().is_busy.load(Relaxed)
         || state().is_waiting.swap(true, Relaxed)
     {

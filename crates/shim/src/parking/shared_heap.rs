@@ -34,10 +34,10 @@ impl Shared {
         self.header.get().length
     }
 
-    /// The heap has been restored, with all its pages.
-    pub fn forget(&self) {
-        self.visits.set(0);
-        self.header.set(ListHeader::EMPTY);
+    /// The heap has been restored, but for the pages of the list with this `header`. No process holds it yet.
+    pub fn restore(&self, header: ListHeader) {
+        self.visits.set((header.length > 0).into());
+        self.header.set(header);
     }
 }
 

@@ -10,9 +10,9 @@ use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use linux_raw_sys::general::*;
 use syscalls::Sysno;
 use tidelock_protocol::layout::{PAGE_BYTES, RUN_FD};
-use tidelock_protocol::parking::{Area, Desk, Page, Papers, WINDOW};
+use tidelock_protocol::parking::{Area, Desk, ListHeader, Page, Papers, WINDOW};
 
-use super::list::{List, READ_WRITE};
+use super::list::{self, List, READ_WRITE};
 use super::{board, charged, shared_heap, state, unvisited};
 use crate::linux::{self, attempt, real};
 use crate::process::this;
@@ -64,7 +64,7 @@ unsafe fn attend(desk: *mut Desk) {
     // SAFETY: the papers are borrowed anew each time that the engine has given them back.
     let (owner, papers) = unsafe { (&(*desk).owner, || &mut (*desk).papers) };
     let list = if papers().is_for_heap != 0 { shared_heap::list() } else { Some(List::own()) };
-    let list = list.filter(|_| state().store.get().is_some());
+    let list = list.filter(|_| state().files.get().is_some());
     (papers().names, papers().has_declined) = (state().names.get(), list.is_none().into());
     if let Some(list) = list {
         show(list, papers());
@@ -114,13 +114,42 @@ fn replace(list: List, papers: &Papers) {
     list.header.set(papers.header);
     if is_for_heap {
         shared_heap::renew(list);
-    } else if let bytes @ 1.. = list.room().end.saturating_sub(old_end) {
+    } else {
+        map_own_list(old_end..list.room().end);
+    }
+    list.entries().iter().zip(&papers.list).for_each(|(entry, &new)| entry.set(new));
+    list.give_up(if is_for_heap { shared_heap::release } else { release_private });
+}
+
+fn map_own_list(pages: Range<u64>) {
+    if let bytes @ 1.. = pages.end.saturating_sub(pages.start) {
         let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE;
-        let arguments = [old_end, bytes, READ_WRITE.into(), flags.into(), u64::MAX];
+        let arguments = [pages.start, bytes, READ_WRITE.into(), flags.into(), u64::MAX];
         // SAFETY: those addresses are kept for the list.
         let result = unsafe { linux::direct(Sysno::mmap, &arguments.map(|word| word as usize)) };
         linux::must(Sysno::mmap, result);
     }
-    list.entries().iter().zip(&papers.list).for_each(|(entry, &new)| entry.set(new));
-    list.give_up(if is_for_heap { shared_heap::release } else { release_private });
+}
+
+/// Makes room for a list of this `length`, in a process that is being restored.
+pub fn open_list(length: u32) {
+    let list = List::own();
+    // It may have inherited parked pages of the shim's own.
+    for run in list.runs(0..u64::MAX) {
+        linux::must(Sysno::mprotect, list::bring_back(run));
+    }
+    count_holder(-1);
+    list.header.set(ListHeader { length, ..ListHeader::EMPTY });
+    let room = list.room();
+    list.header.set(ListHeader::EMPTY);
+    map_own_list(room);
+}
+
+/// The engine has written the entries of the list with this `header`. None of their pages has been touched.
+pub fn adopt_list(header: ListHeader) {
+    let list = List::own();
+    list.header.set(header);
+    for run in list.runs(0..u64::MAX) {
+        linux::must(Sysno::mprotect, list::protect(list::pages_of(run), PROT_NONE));
+    }
 }

@@ -7,7 +7,7 @@
 | Ask Linux, by `mincore` or `pagemap` | A page that is swapped out or parked looks untouched, and a snapshot drops pages of zeros |
 | Follow first stores in every process, as [a container's limit does](bugs/forks-multiply-memory-limit.md) | Exact to a chunk, but every program would pay a fault for each chunk, and again after each fork |
 | Follow them once a guest has asked | glibc's `qsort` asks, by `sysinfo`, so that is nearly the same. Not built |
-| **Read the pages when a guest asks** | Chosen. What a page holds is the same everywhere. [A page that was filled with zeros is missed](../tests/limits/zeros-are-not-resident/run.sh) |
+| **Read the pages when a guest asks** | Chosen. What a page holds is the same everywhere. A page that was filled with zeros [needs more](#pages-of-zeros) |
 
 **A page is found once.** It stays resident until it is unmapped or discarded, as on Linux. So later looks read only the pages that were zeros, and bring no parked page back twice. Each page that is found is one fault.
 
@@ -35,3 +35,20 @@ Now the shim tests a page where it lies, with SSE2. The answer is the same, and 
 
 The last column is an optimised shim, so most of that gap is the build's. Of what is left, 0.07 s is the test for zeros, which no build makes faster, and up to 0.10 s is spent in maps and iterators, such as a look's walk over the mappings.
 An optimised shim was not measured. A smaller ration would cut the first part, but would make the figures less true, and was not tried.
+
+## Pages of zeros
+
+A page that was filled with zeros looks like one that was never touched, so [a leak of such pages was missed](bugs/zeros-are-not-resident.md). None of the first three options was built.
+
+| option | why not |
+|---|---|
+| Count a chunk of 2 MiB that has had a store and holds only zeros | `malloc`'s headers put data into every chunk |
+| Write-protect one page in 64, and go by those | Every program pays two real mappings and a signal for each |
+| [Watch first stores](first-stores.md) in every process that asks while it has many zeros | Every JVM does, by `sysinfo`, and would begin again and pay a signal for each page |
+| **Watch them only if the real machine says that many may have had a store** | Chosen |
+
+The answer must not depend on the machine, so it is defined without it: stored zeros count if they take 32 MiB and a quarter of what else is resident, and else not at all. The machine gives only an upper bound.
+If that is below the threshold, a watch would add nothing either. The bound is the sum of the process's own pages in Linux's tables, swapped ones included, its parked pages, and the zeros that snapshots have left out.
+A bound that is too high costs a second attempt. Before Linux 6.7 that happens to a process that has forked, since a page that was only read then looks like one that is shared.
+
+A replay of one host can't begin again, so the trace records the need wherever there are enough zeros, stored or not, and such a replay always watches.

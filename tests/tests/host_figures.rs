@@ -133,3 +133,49 @@ for thread in range(2):
         }
     }
 }
+
+/// Fills so many MiB of 200 in pieces of 64 KiB with zeros, reads the rest, and prints what that adds to its figures.
+const ZEROS: &str = "import ctypes, mmap, os, sys, time
+def figures():
+    free = os.sysconf('SC_AVPHYS_PAGES')
+    return int(open('/proc/self/statm').read().split()[1]) >> 8, -free >> 8
+before = figures()
+pages = mmap.mmap(-1, 200 << 20, mmap.MAP_PRIVATE)
+for piece in range(int(sys.argv[1]) * 16):
+    pages[piece << 17:(piece << 17) + (64 << 10)] = bytes(64 << 10)
+assert pages.find(b'x') < 0
+time.sleep(2)
+print(*((after - before + 5) // 10 * 10 for before, after in zip(before, figures())))";
+
+#[test]
+fn pages_that_were_filled_with_zeros_are_resident_however_the_run_is_computed() {
+    let bench = Bench::default();
+    bench.write("main.py", ZEROS);
+    let scenario = alone("python3", "-I /scenario/main.py 90");
+    let squeezed = edited(&scenario, &[("general: {", "general: { memory_budget: 110 MiB,")]);
+    bench.run(&scenario, "plain", "").expect(0);
+    assert_eq!(bench.output("plain", "host", "stdout"), "90 90\n");
+    bench.tidelock("replay plain --host host").expect(0);
+    // The first attempts of these have lost the zeros, to a snapshot or to parking, when the program asks.
+    let ways = [
+        (&scenario, "--snapshot 1s"),
+        (&scenario, "--snapshot 1s"),
+        (&scenario, "--disturb"),
+        (&scenario, "--pack"),
+        (&squeezed, ""),
+    ];
+    for (index, (scenario, options)) in ways.into_iter().enumerate() {
+        let out = format!("run{index}");
+        bench.run(scenario, &out, options).expect(0);
+        assert_eq!(bench.digest(&out), bench.digest("plain"), "{options}");
+    }
+}
+
+#[test]
+fn pages_that_were_only_read_are_not_resident_and_cost_no_second_attempt() {
+    let bench = Bench::default();
+    bench.write("main.py", ZEROS);
+    let ended = bench.run(&alone("python3", "-I /scenario/main.py 0"), "run", "").expect(0);
+    assert!(!ended.stderr.contains("again"), "{}", ended.stderr);
+    assert_eq!(bench.output("run", "host", "stdout"), "0 0\n");
+}

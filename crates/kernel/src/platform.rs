@@ -45,6 +45,8 @@ pub trait Platform {
     fn watch_first_stores(&self);
     /// Ends the attempt unless they have been. The next one is to watch the whole host.
     fn require_first_stores(&self);
+    /// Returns false only if less than `bytes` of these anonymous `pages` have had a store. It need not be repeatable.
+    fn may_have_stores(&self, pages: &[Range<u64>], bytes: u64) -> bool;
     /// Returns the runs of `pages` that have had a store since they were mapped or discarded.
     fn own_pages(&self, pages: Range<u64>) -> Vec<Range<u64>>;
     /// Returns whether the page has had a store since the last fork too.

@@ -181,6 +181,10 @@ impl Platform for RealPlatform {
         }
     }
 
+    fn may_have_stores(&self, pages: &[Range<u64>], bytes: u64) -> bool {
+        first_stores::is_on() || crate::parking::stores::may_reach(pages, bytes)
+    }
+
     fn own_pages(&self, pages: Range<u64>) -> Vec<Range<u64>> {
         first_stores::own_pages(&pages)
     }

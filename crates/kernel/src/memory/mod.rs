@@ -79,6 +79,10 @@ pub fn oom_badness(bytes: u64, adjustment: i32) -> Option<i64> {
 /// begins without knowing, and then begins again. The record tells replays of one host, which can't.
 fn require_first_stores(kernel: &mut Kernel) {
     kernel.platform.require_first_stores();
+    record_need_of_first_stores(kernel);
+}
+
+fn record_need_of_first_stores(kernel: &mut Kernel) {
     if !core::mem::replace(&mut kernel.spaces.memory_here().needs_first_stores, true) {
         kernel.record_event(tidelock_protocol::record::Event::NeedsFirstStores);
     }

@@ -3,7 +3,7 @@
 //! Only the real machine sees a page being touched. So when a guest asks, the kernel *looks* at the anonymous
 //! memory: a page is resident from the first look that finds a byte in it that isn't zero, or from a call that
 //! brings it in, until it is unmapped or discarded. Committed pages that go away unseen may have been touched, and
-//! count for peaks and faults.
+//! count for peaks and faults. Pages that were filled with zeros count [once they are many](add_stored_zeros).
 //!
 //! A server may ask ten times a second, so the zeros that looks read are rationed by virtual time. Past its
 //! ration a look reads only the ends of each stretch of zeros, which still follows a heap or a stack that grows.
@@ -28,6 +28,10 @@ const MIN_ADVANCE: Span = Span::from_secs(16);
 const MAX_ADVANCE: Span = Span::from_secs(128);
 /// What it costs to add one address space to the host's total.
 const BYTES_A_SPACE: u64 = 64 << 10;
+
+/// Pages that were filled with zeros count once they take this much, and this share of what else is resident.
+const MIN_STORED_ZERO_BYTES: u64 = 32 << 20;
+const STORED_ZERO_SHARE: u64 = 4;
 
 /// All ranges are addresses.
 #[derive(Clone, Default)]
@@ -276,7 +280,8 @@ pub(super) fn look_before_discard(kernel: &mut Kernel, pages: &Range<u64>) {
 fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
     let (platform, space) = (kernel.platform, kernel.spaces.memory_here());
     let (mut residency, mut zero_pages) = (core::mem::take(&mut space.residency), 0);
-    for (part, mapping) in space.within(pages).filter(|(_, mapping)| mapping.is_writable_memory()) {
+    let parts = space.within(pages.clone());
+    for (part, mapping) in parts.filter(|(_, mapping)| mapping.is_writable_memory()) {
         let backed = part.start..mapping.end_of_source(&part);
         for gap in Vec::from_iter(residency.touched.gaps(&backed)) {
             let mut take = |number: u64| {
@@ -301,6 +306,38 @@ fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
     let ration = if is_whole { &mut residency.whole_looks } else { &mut residency.quick_looks };
     ration.spend(zero_pages * PAGE_BYTES, kernel.now);
     space.residency = residency;
+    if is_whole && zero_pages * PAGE_BYTES >= MIN_STORED_ZERO_BYTES {
+        add_stored_zeros(kernel, pages);
+    }
+}
+
+/// Adds the private pages among `pages` that hold only zeros and have had a store, if those are many.
+///
+/// To see stores costs a fault for each page, and a second attempt. So the real machine is asked first whether there
+/// can be enough of them. Its answer decides only whether they are watched: too few add nothing either way.
+fn add_stored_zeros(kernel: &mut Kernel, pages: Range<u64>) {
+    let (platform, space) = (kernel.platform, kernel.spaces.memory_here());
+    let mut zeros = Vec::new();
+    for (part, mapping) in space.within(pages) {
+        if mapping.is_committed() && mapping.source().is_none() {
+            zeros.extend(space.residency.touched.gaps(&part));
+        }
+    }
+    let resident_bytes = space.residency.bytes_in(&(0..USER_END));
+    let least_bytes = MIN_STORED_ZERO_BYTES.max(resident_bytes / STORED_ZERO_SHARE);
+    if bytes_of(zeros.iter().cloned()) < least_bytes {
+        return;
+    }
+    super::record_need_of_first_stores(kernel);
+    if platform.may_have_stores(&zeros, least_bytes) {
+        platform.require_first_stores();
+        let stored = Vec::from_iter(zeros.into_iter().flat_map(|run| platform.own_pages(run)));
+        if bytes_of(stored.iter().cloned()) >= least_bytes {
+            for run in stored {
+                kernel.spaces.memory_here().residency.add(run);
+            }
+        }
+    }
 }
 
 /// Whether a `page` of `mapping`, in the present address space, has a byte that isn't zero.

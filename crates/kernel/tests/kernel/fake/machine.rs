@@ -150,6 +150,10 @@ impl Platform for Machine {
 
     fn require_first_stores(&self) {}
 
+    fn may_have_stores(&self, _: &[Range<u64>], _: u64) -> bool {
+        false
+    }
+
     /// Here every private page counts as stored into.
     fn own_pages(&self, pages: Range<u64>) -> Vec<Range<u64>> {
         Vec::from_iter(Some(pages).filter(|pages| !pages.is_empty()))

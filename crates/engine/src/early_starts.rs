@@ -157,16 +157,30 @@ impl EarlyStarts {
 
     /// Notes that a turn of `host` has `covered` some time up to or in its start window, and `took` so
     /// long. Returns whether idle workers should now look for early turns.
-    pub fn note_cost(&self, host: HostId, covered: Range<Instant>, took: Duration) -> bool {
+    ///
+    /// The `scheduler` learns which turns may be long: the host's first, and all in the window if starts are slow.
+    /// A script that fetches something first, as Tor's do, starts its program in a later one.
+    pub fn note_cost(
+        &self,
+        scheduler: &Scheduler,
+        host: HostId,
+        covered: Range<Instant>,
+        took: Duration,
+    ) -> bool {
         let at = self.hosts[host.index()].at;
-        if covered.end <= at || self.is_unwise.load(Relaxed) {
+        if covered.end <= at {
+            scheduler.expect_slow_start(host, at + Span::from_nanos(1));
             return false;
         }
         let mut progress = self.progress.lock();
         progress.started += u32::from(covered.contains(&at));
         progress.cost += took;
-        let is_promising = progress.passed < self.candidates.len()
-            && (self.is_disturbed || progress.cost >= SLOW_START * progress.started.max(1));
+        let are_slow = self.is_disturbed || progress.cost >= SLOW_START * progress.started.max(1);
+        if are_slow {
+            scheduler.expect_slow_start(host, self.window_end(host));
+        }
+        let is_promising =
+            are_slow && progress.passed < self.candidates.len() && !self.is_unwise.load(Relaxed);
         self.is_promising.store(is_promising, Relaxed);
         is_promising
     }

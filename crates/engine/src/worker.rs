@@ -275,6 +275,7 @@ impl<'a> Worker<'a> {
         for (index, covered) in self.starts.drain(..) {
             let (host, cost) = self.costs[index];
             if state.early_starts.note_cost(
+                &state.scheduler,
                 host,
                 covered,
                 cost.min(total.saturating_sub(on_requests)),

@@ -6,6 +6,8 @@
 //!
 //! - A host becomes runnable early enough that its turn will be over before the LBTS reaches it.
 //! - A host that computes a lot takes short turns, and stays as far ahead of the LBTS as is safe.
+//! - A host that is starting a slow program may compute for long in any turn, however short its last was. So it
+//!   runs alone and as early as is safe, where it overlaps most other such turns.
 //! - A batch holds only as much work as takes about half of the real time in which the LBTS rises
 //!   by one lookahead.
 //! - A host stays with the worker that ran it last, whose caches are warm. It is stolen only if
@@ -63,6 +65,13 @@ pub struct CostEstimate {
     pub lead_time: Span,
     /// The most virtual time that one turn should cover. At least the lookahead.
     pub max_advance: Span,
+}
+
+impl CostEstimate {
+    /// The estimate for a host whose next turn may be very long.
+    pub fn at_worst(self) -> Self {
+        Self { cost_ns: MAX_BATCH_NS, lead_time: Span::MAX, ..self }
+    }
 }
 
 /// The hosts that a worker is to run back to back.

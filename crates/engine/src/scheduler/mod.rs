@@ -306,6 +306,11 @@ impl Scheduler {
         }
     }
 
+    /// Notes that a running `host` is starting a slow program, so that any of its turns may take very long `until` that time.
+    pub fn expect_slow_start(&self, host: HostId, until: Instant) {
+        self.queue_of(host).1.expect_slow_start(host, until);
+    }
+
     /// Ends the run early, because a running host has stopped at time `at`, for instance with a
     /// named error. Other hosts may already be past `at`, by amounts that depend on real time. So
     /// all of them run on to `at + stop_delay`, which none has reached and which depends only on

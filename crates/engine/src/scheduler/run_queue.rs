@@ -39,6 +39,8 @@ pub struct QueuedHost {
     latency: Latency,
     next_event: Instant,
     estimate: CostEstimate,
+    /// Any turn that begins before this may take very long.
+    starts_until: Instant,
     state: State,
 }
 
@@ -94,7 +96,8 @@ fn is_runnable(runnable_at: Instant, safe_time: Instant) -> bool {
 
 impl QueuedHost {
     pub fn new(latency: Latency, estimate: CostEstimate) -> Self {
-        Self { latency, next_event: Instant::NEVER, estimate, state: State::Waiting }
+        let (next_event, starts_until) = (Instant::NEVER, Instant::ZERO);
+        Self { latency, next_event, estimate, starts_until, state: State::Waiting }
     }
 
     fn round_trip(&self) -> Span {
@@ -121,7 +124,11 @@ impl QueuedHost {
     /// The lead time is capped at the round trip, because with a longer one the host's next event
     /// would still lie beyond its horizon.
     fn runnable_at(&self) -> Instant {
-        self.eot() - self.estimate.lead_time.min(self.round_trip())
+        self.eot() - self.next_estimate().lead_time.min(self.round_trip())
+    }
+
+    fn next_estimate(&self) -> CostEstimate {
+        if self.next_event < self.starts_until { self.estimate.at_worst() } else { self.estimate }
     }
 }
 
@@ -156,6 +163,11 @@ impl RunQueue {
         self.later.change(id, old, runnable_at);
         let runnable_at = if self.is_taken() { Instant::NEVER } else { runnable_at };
         Some(QueueSummary { lbts: eot, waiting: eot, runnable_at })
+    }
+
+    /// Notes that a running host is starting a slow program `until` that time.
+    pub fn expect_slow_start(&mut self, id: HostId, until: Instant) {
+        self.host(id).starts_until = until;
     }
 
     /// Marks a running host as stopped for good.
@@ -298,7 +310,7 @@ impl RunQueue {
                 downlink: host.latency.downlink,
                 until: since + host.estimate.max_advance,
             };
-            if batch.offer(start, eot, host.estimate) {
+            if batch.offer(start, eot, host.next_estimate()) {
                 (host.state, host.next_event) = (State::Running { since }, Instant::NEVER);
                 self.soon.remove(&(eot, id));
                 min_eot = min_eot.min(eot);

@@ -94,6 +94,9 @@ impl<'a> World<'a> {
         if luck.below(8) == 0 {
             self.scheduler.balancer.set_active(1 + luck.below(8) as usize);
         }
+        for turn in turns.iter().filter(|_| luck.below(8) == 0) {
+            self.scheduler.expect_slow_start(turn.host, turn.since + Span::from_nanos(500));
+        }
         let took = |turn: Turn| (turn.host, Duration::from_micros(1 << luck.below(16)));
         self.scheduler.release(worker, turns.drain(..).map(took));
         let mut woken = Vec::new();

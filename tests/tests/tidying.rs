@@ -1,6 +1,6 @@
 //! Hosts give back the memory that they no longer use, and keep what is equal once. No guest can tell.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
@@ -22,23 +22,31 @@ fn merged_pages(bench: &Bench, run: &str) -> u64 {
     bench.json(&format!("{run}/stats.json"))["merged_pages"].as_u64().unwrap()
 }
 
-/// Returns what the heaps and the files of all hosts take, once those have long been idle.
-fn idle_bytes(hosts: usize, mode: &str) -> u64 {
-    let bench = Bench::with_program("twins");
+/// Returns what `look` finds of each real process, once the hosts have long been idle.
+fn look_at_idle_guests<T>(
+    bench: &Bench,
+    hosts: usize,
+    mode: &str,
+    workers: usize,
+    look: impl Fn(u32) -> Option<T>,
+) -> Vec<T> {
     bench.write("it.yaml", scenario(hosts, &format!("{mode} stay")));
-    let mut command =
-        bench.command("run it.yaml --out run --workers 1 --no-pack --follow".split(' '));
+    let arguments = format!("run it.yaml --out run --workers {workers} --no-pack --follow");
+    let mut command = bench.command(arguments.split(' '));
     let mut engine = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(engine.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().ends_with("idle")));
-    let memory_files = children_of(engine.id()).into_iter().filter_map(|guest| {
-        let file = fs::metadata(format!("/proc/{guest}/fd/3")).ok()?;
-        Some((file.ino(), file.blocks() * 512))
-    });
-    let memory_files = BTreeMap::from_iter(memory_files);
+    let found = children_of(engine.id()).into_iter().filter_map(look).collect();
     engine.kill().and_then(|()| engine.wait()).unwrap();
-    assert_eq!(memory_files.len(), hosts);
-    memory_files.values().sum()
+    found
+}
+
+/// Returns what the heaps and the files of all hosts take then.
+fn idle_bytes(hosts: usize, mode: &str) -> u64 {
+    let memory_file = |guest| fs::metadata(format!("/proc/{guest}/fd/3")).ok();
+    let files = look_at_idle_guests(&Bench::with_program("twins"), hosts, mode, 1, memory_file);
+    assert_eq!(files.len(), hosts);
+    files.iter().map(|file| file.blocks() * 512).sum()
 }
 
 #[test]
@@ -83,4 +91,22 @@ fn merging_at_random_changes_nothing() {
         });
         assert_eq!(calm, disturbed, "{scenario}");
     }
+}
+
+/// A disturbed run has a mirror for each four hosts. The late hosts' program is read after the mirrors were made.
+#[test]
+fn hosts_map_their_programs_from_different_copies_of_the_inputs() {
+    let bench = Bench::with_program("twins");
+    let late = "{ count: 8, processes: [{ path: sh, args: [-c, 'ls -l /usr/bin/env | sort'], start_time: 3s }] }";
+    let scenario = scenario(8, "burst").replace("hosts: {", &format!("hosts: {{ late: {late},"));
+    bench.run(&scenario, "calm", "--workers 1").expect(0);
+    bench.run(&scenario, "mirrored", "--workers 4 --no-pack --disturb").expect(0);
+    assert_eq!(bench.digest("mirrored"), bench.digest("calm"));
+
+    let files = look_at_idle_guests(&bench, 960, "nothing", 2, |guest| {
+        let maps = fs::read_to_string(format!("/proc/{guest}/maps")).ok()?;
+        let line = maps.lines().find(|line| line.contains("tidelock-inputs"))?;
+        line.split_whitespace().nth(4).map(String::from)
+    });
+    assert_eq!((files.len(), BTreeSet::from_iter(files).len()), (960, 2));
 }

@@ -6,12 +6,12 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::FileExt;
-use std::sync::Mutex;
+use std::sync::{Mutex, PoisonError, RwLock};
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::layout::{MIRRORED_BYTES, PAGE_BYTES};
 use tidelock_protocol::lower::Extent;
 
 use crate::lock;
@@ -26,6 +26,8 @@ pub(crate) struct Memory {
     writable: File,
     read_only: File,
     fill: Mutex<Fill>,
+    /// Each has a copy of the first [`MIRRORED_BYTES`]. Whoever takes both locks takes `fill` first.
+    mirrors: RwLock<Vec<File>>,
 }
 
 #[derive(Debug, Default)]
@@ -37,15 +39,55 @@ struct Fill {
     processes: u64,
 }
 
+fn create_file() -> io::Result<File> {
+    Ok(memfd_create("tidelock-inputs", MemfdFlags::CLOEXEC)?.into())
+}
+
 impl Memory {
     pub fn new() -> io::Result<Self> {
-        Self::in_file(memfd_create("tidelock-inputs", MemfdFlags::CLOEXEC)?.into())
+        Self::in_file(create_file()?)
     }
 
     /// `writable` must be empty.
     pub fn in_file(writable: File) -> io::Result<Self> {
         let read_only = File::open(format!("/proc/self/fd/{}", writable.as_raw_fd()))?;
-        Ok(Self { writable, read_only, fill: Mutex::default() })
+        Ok(Self { writable, read_only, fill: Mutex::default(), mirrors: RwLock::default() })
+    }
+
+    /// Returns the descriptors of so many mirrors, which stay open for as long as this does.
+    pub fn mirrors(&self, count: usize) -> io::Result<Vec<RawFd>> {
+        let fill = lock(&self.fill);
+        let mut mirrors = self.mirrors.write().unwrap_or_else(PoisonError::into_inner);
+        while mirrors.len() < count {
+            let (mirror, end) = (create_file()?, fill.end.next_multiple_of(HUGE_PAGE_BYTES));
+            for (number, offset) in
+                (0..).zip((0..end.min(MIRRORED_BYTES)).step_by(HUGE_PAGE_BYTES as usize))
+            {
+                mirror.write_all_at(
+                    &self.read(Extent { offset, length: HUGE_PAGE_BYTES })?,
+                    offset,
+                )?;
+                if number < fill.huge_pages {
+                    make_huge(&mirror, offset);
+                }
+            }
+            mirrors.push(mirror);
+        }
+        Ok(mirrors[..count].iter().map(File::as_raw_fd).collect())
+    }
+
+    /// Has `change` change each file that holds the byte at `offset`. No mirror is made meanwhile.
+    fn in_each_file(
+        &self,
+        offset: u64,
+        change: impl Fn(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mirrors = self.mirrors.read().unwrap_or_else(PoisonError::into_inner);
+        mirrors
+            .iter()
+            .filter(|_| offset < MIRRORED_BYTES)
+            .chain([&self.writable])
+            .try_for_each(change)
     }
 
     pub fn count_processes(&self, more: u64) {
@@ -78,7 +120,7 @@ impl Memory {
     pub fn write_reserved(&self, offset: u64, bytes: &[u8]) -> io::Result<Extent> {
         for (at, piece) in (offset..).step_by(ZEROS.len()).zip(bytes.chunks(ZEROS.len())) {
             if piece != &ZEROS[..piece.len()] {
-                self.writable.write_all_at(piece, at)?;
+                self.in_each_file(at, |file| file.write_all_at(piece, at))?;
             }
         }
         Ok(Extent { offset, length: bytes.len() as u64 })
@@ -99,7 +141,7 @@ impl Memory {
         let new = offset.next_multiple_of(HUGE_PAGE_BYTES)..offset + bytes;
         // Linux makes no huge page of a mere hole.
         for start in new.step_by(HUGE_PAGE_BYTES as usize) {
-            self.writable.write_all_at(&[0], start + HUGE_PAGE_BYTES - 1)?;
+            self.in_each_file(start, |file| file.write_all_at(&[0], start + HUGE_PAGE_BYTES - 1))?;
         }
         fill.end += bytes;
         self.make_huge_what_pays(fill);
@@ -109,26 +151,30 @@ impl Memory {
     fn make_huge_what_pays(&self, fill: &mut Fill) {
         let paid_for = fill.processes / PROCESSES_PER_HUGE_PAGE;
         while fill.huge_pages < paid_for.min(fill.end.div_ceil(HUGE_PAGE_BYTES)) {
-            self.make_huge(fill.huge_pages * HUGE_PAGE_BYTES);
+            let offset = fill.huge_pages * HUGE_PAGE_BYTES;
+            let _never_fails = self.in_each_file(offset, |file| {
+                make_huge(file, offset);
+                Ok(())
+            });
             fill.huge_pages += 1;
         }
     }
+}
 
-    /// Linux maps 16 pages of a file at each fault, and locks and counts each small page on the way
-    /// in and out. With one huge page behind them it does that once. Before 6.1 it refuses.
-    fn make_huge(&self, offset: u64) {
-        let (bytes, fd) = (HUGE_PAGE_BYTES as usize, self.writable.as_raw_fd());
-        let reserved = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-        // SAFETY: it makes a mapping at an address of Linux's choosing, and changes only that.
-        unsafe {
-            let room = libc::mmap(std::ptr::null_mut(), 2 * bytes, 0, reserved, -1, 0);
-            if room != libc::MAP_FAILED {
-                let page = room.byte_add(room.align_offset(bytes));
-                let shared = libc::MAP_SHARED | libc::MAP_FIXED;
-                libc::mmap(page, bytes, libc::PROT_READ, shared, fd, offset as i64);
-                libc::madvise(page, bytes, libc::MADV_COLLAPSE);
-                libc::munmap(room, 2 * bytes);
-            }
+/// Linux maps 16 pages of a file at each fault, and locks and counts each small page on the way
+/// in and out. With one huge page behind them it does that once. Before 6.1 it refuses.
+fn make_huge(file: &File, offset: u64) {
+    let (bytes, fd) = (HUGE_PAGE_BYTES as usize, file.as_raw_fd());
+    let reserved = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+    // SAFETY: it makes a mapping at an address of Linux's choosing, and changes only that.
+    unsafe {
+        let room = libc::mmap(std::ptr::null_mut(), 2 * bytes, 0, reserved, -1, 0);
+        if room != libc::MAP_FAILED {
+            let page = room.byte_add(room.align_offset(bytes));
+            let shared = libc::MAP_SHARED | libc::MAP_FIXED;
+            libc::mmap(page, bytes, libc::PROT_READ, shared, fd, offset as i64);
+            libc::madvise(page, bytes, libc::MADV_COLLAPSE);
+            libc::munmap(room, 2 * bytes);
         }
     }
 }

@@ -39,7 +39,7 @@ pub struct Pool {
     layout: Mutex<Layout>,
     /// The number of the latest run.
     run: AtomicU64,
-    has_symbols: bool,
+    pub(crate) has_symbols: bool,
     pub(crate) coverage: Option<Mutex<Coverage>>,
 }
 

@@ -100,6 +100,10 @@ pub const CODE_CACHE: u64 = 66 << 30;
 pub const RUN_FD: i32 = 0;
 pub const INPUTS_FD: i32 = 1;
 pub const MESSAGES_FD: i32 = 2;
+/// Linux lists all the mappings of a file in one tree, and each `mmap`, fork and exit takes that tree's lock. So a large
+/// run has up to so many *mirrors* of the start of its inputs, and spreads its hosts over them.
+pub const MAX_MIRRORS: usize = 7;
+pub const MIRRORED_BYTES: u64 = 256 * MIB;
 /// Begins the message of a real process that is about to exit. Its id follows, in decimal.
 pub const LEAVING: &str = "\x01";
 

@@ -50,6 +50,8 @@ pub struct ControlBlock {
     caveats: AtomicU32,
     pub parking: crate::parking::Board,
     pub spill: crate::spill::Account,
+    /// The engine's descriptors of the [mirrors](crate::layout::MAX_MIRRORS) of the inputs, and then zeros.
+    pub mirrors: [AtomicU32; crate::layout::MAX_MIRRORS],
     /// One for each mailbox, and then one for each worker and its forker. Zero unless it has been rung
     /// or is unborn; see [`Doorbell::ring`].
     pub doorbells: [AtomicU32; ControlBlock::DOORBELLS],

@@ -70,9 +70,11 @@ pub extern "C" fn launch() {
     extended_state::detect();
     parking::open_store();
     crate::memory_file::open_spill_file();
+    let mirrors = crate::mirrors::open();
     arm_traps();
 
     let doorbell = serve_as_forker(fork_for_each(0..setup.workers));
+    crate::mirrors::choose(&mirrors, doorbell);
     let is_pack = setup.processes.pack_at(doorbell).is_some();
     open_mailboxes(doorbell, is_pack);
     mailbox::wait_for_turn();

@@ -37,6 +37,7 @@ mod mailbox;
 mod memory_file;
 mod merging;
 mod meter;
+mod mirrors;
 mod missed_ticks;
 mod pack;
 mod parking;

@@ -85,7 +85,9 @@ impl Platform for RealPlatform {
         let (flags, fd, offset) = match backing {
             Backing::Input { .. } if is_data => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0),
             Backing::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
-            Backing::Input { offset } => (MAP_PRIVATE, INPUTS_FD, offset),
+            Backing::Input { offset } => {
+                (MAP_PRIVATE, crate::mirrors::file_for(offset, &pages), offset)
+            }
             Backing::MemoryFile { offset, shared } => {
                 let (fd, offset) = memory_file::locate(offset);
                 (if shared { MAP_SHARED } else { MAP_PRIVATE }, fd, offset)

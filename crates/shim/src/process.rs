@@ -14,7 +14,7 @@ use core::sync::atomic::AtomicU32;
 
 use linux_raw_sys::general::{MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ, PROT_WRITE};
 use tidelock_kernel::Trap;
-use tidelock_protocol::layout::PROCESS;
+use tidelock_protocol::layout::{INPUTS_FD, PROCESS};
 
 use crate::host::HostState;
 use crate::linux::needed;
@@ -44,6 +44,8 @@ pub struct Process {
     /// See [`crate::filter`], whose seccomp filter is not enough on a newer Linux.
     pub needs_dispatch: Cell<bool>,
     pub spill_file: Cell<Option<i32>>,
+    /// The descriptor from which its host maps the start of the inputs. See [`crate::mirrors`].
+    pub mirror: Cell<i32>,
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
     pub meter: meter::Meter,
@@ -95,6 +97,7 @@ static INITIAL: Process = Process {
     wants_traps: Cell::new(false),
     needs_dispatch: Cell::new(false),
     spill_file: Cell::new(None),
+    mirror: Cell::new(INPUTS_FD),
     ticks_in_shim: AtomicU32::new(0),
     meter: meter::Meter::new(),
     missed_ticks: MissedTicks::new(),

@@ -8,7 +8,6 @@ use alloc::vec::Vec;
 
 use linux_raw_sys::general::{MAP_ANONYMOUS, MAP_PRIVATE, MAP_SHARED};
 use tidelock_protocol::debug::{decode, encode};
-use tidelock_protocol::layout::INPUTS_FD;
 use tidelock_protocol::mailbox::TurnReport;
 use tidelock_protocol::parking::Names;
 use tidelock_protocol::snapshot::{MappedFile, Mapping, Portrait, ProcessPortrait, Step};
@@ -54,6 +53,7 @@ impl Identity {
             wants_traps: _,
             needs_dispatch: _,
             spill_file: _,
+            mirror: _,
             ticks_in_shim: _,
             missed_ticks: _,
             mailbox: _,
@@ -210,7 +210,7 @@ fn map(Mapping { pages, protection, is_shared, file, offset }: Mapping) {
     let sharing = if is_shared { MAP_SHARED } else { MAP_PRIVATE };
     let (flags, fd) = match file {
         MappedFile::None => (sharing | MAP_ANONYMOUS, -1),
-        MappedFile::Inputs => (sharing, INPUTS_FD),
+        MappedFile::Inputs => (sharing, crate::mirrors::file_for(offset, &pages)),
         MappedFile::Spill => (sharing, memory_file::spill_file()),
         MappedFile::Memory(fd) => (sharing, fd),
     };

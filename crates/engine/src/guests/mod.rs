@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use tidelock_inputs::Inputs;
-use tidelock_protocol::layout::{EXIT_MACHINES_FAULT, INPUTS_FD, RUN_FD};
+use tidelock_protocol::layout::{EXIT_MACHINES_FAULT, INPUTS_FD, MAX_MIRRORS, RUN_FD};
+use tidelock_protocol::mailbox::Setup;
 
 use self::reaper::Reaper;
 use crate::cores::{self, Cores};
@@ -45,6 +46,12 @@ pub struct KillOnDrop<'a>(&'a Guests);
 impl Guests {
     /// The calling thread must outlive the guests: they die with it.
     pub fn launch(shared: &SharedMemory, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
+        let control = shared.control_block();
+        let mirrors =
+            inputs.mirrors(mirrors_for(&control.setup)).map_err(cannot("copy the inputs"))?;
+        for (place, fd) in control.mirrors.iter().zip(mirrors) {
+            place.store(fd as u32, Relaxed);
+        }
         let (group, messages) = spawn(shared, inputs, &cores.all())
             .map_err(cannot("start the shim (see `ulimit -u` and `vm.memfd_noexec`)"))?;
         Ok(Self { group, messages, is_ending: Mutex::new(false), killed_cpu: Mutex::default() })
@@ -78,6 +85,16 @@ impl Guests {
     pub fn killed_cpu(&self) -> Duration {
         *self.killed_cpu.lock()
     }
+}
+
+/// A mirror takes as much memory as the inputs, so each file serves hundreds of hosts, and there are no more than can be busy
+/// at once. A pack's descriptors must have the same numbers in any run that restores it, so a run with packs has none.
+fn mirrors_for(setup: &Setup) -> usize {
+    const HOSTS_PER_FILE: usize = 480;
+    let hosts = setup.processes.unpacked as usize;
+    let files = if setup.is_disturbed { hosts / 4 } else { hosts / HOSTS_PER_FILE };
+    let files = if setup.processes.packs > 0 { 1 } else { files.min(setup.workers as usize) };
+    files.saturating_sub(1).min(MAX_MIRRORS)
 }
 
 /// `complaint` is what the shim has said of its failure.

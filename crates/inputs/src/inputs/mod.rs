@@ -65,6 +65,12 @@ impl Inputs {
         self.pool().memory.read_only().try_clone_to_owned()
     }
 
+    /// The descriptors of so many [mirrors](tidelock_protocol::layout::MAX_MIRRORS) of that memory. They are open for as
+    /// long as the pool lasts. There are none if `perf` is to name what guests map.
+    pub fn mirrors(&self, count: usize) -> io::Result<Vec<std::os::fd::RawFd>> {
+        self.pool().memory.mirrors(if self.pool().has_symbols { 0 } else { count })
+    }
+
     pub fn answer(&self, question: Question, path: &[u8]) -> Result<Answer> {
         let path = Name::from(path);
         let slot = Arc::clone(lock(&self.slots).entry((question, path.clone())).or_default());

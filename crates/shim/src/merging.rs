@@ -16,7 +16,7 @@ use zerocopy::IntoBytes;
 use crate::linux::{self, attempt, clock_ns, real};
 use crate::memory_file::spill_file;
 use crate::process::{space, this};
-use crate::{bytes, disturb, first_stores, guard, host, mailbox, profiler};
+use crate::{bytes, disturb, first_stores, guard, host, mailbox, parking, profiler};
 
 /// A process that has worked for less than this has few pages, and may be about to end.
 const MIN_WORK_NS: i64 = 5_000_000;
@@ -66,6 +66,11 @@ fn find_twins(row: Range<u64>) -> Vec<u64> {
     let residency = &mut [0_u8; ROW_PAGES][..(row.end - row.start) as usize / PAGE];
     // SAFETY: it writes a byte for each page.
     unsafe { real!(mincore, row.start, row.end - row.start, residency.as_mut_ptr()) };
+    // In a mapping of a file, Linux answers for the file's page.
+    let index = |address: u64| (address - row.start) as usize / PAGE;
+    parking::for_each_parked(row.clone(), |run| {
+        residency[index(run.start)..index(run.end)].fill(0)
+    });
     if residency.iter().all(|flags| flags & 1 == 0) {
         return Vec::new();
     }

@@ -11,6 +11,7 @@ pub mod stores;
 mod visit;
 
 use core::cell::Cell;
+use core::ops::Range;
 use core::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use core::sync::atomic::{AtomicBool, compiler_fence};
 
@@ -123,6 +124,11 @@ pub fn set_names(host: &str, path: &[u8]) {
 
 pub fn names() -> &'static Cell<Names> {
     &state().names
+}
+
+/// Shows `visit` each run of the process's private `pages` that is parked.
+pub fn for_each_parked(pages: Range<u64>, visit: impl FnMut(Range<u64>)) {
+    unvisited(|| List::own().runs(pages).map(list::pages_of).for_each(visit));
 }
 
 pub fn list_length() -> u32 {

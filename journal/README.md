@@ -26,6 +26,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A poll has one fixed price](fixed-prices.md): why slowing and catching up gave way, and what that costs.
 - [Only past work decides that a host is counted](past-work.md): no exemptions, and ticks as a true bound.
 - [Making a key is no spin](work-limit.md): a higher limit, what a real spinner pays for it, and runs that never search twice.
+- [A relay that counts its polls](empty-polls.md): remembered results, records in bulk, and the clock's fast path under metering.
 
 ## The simulated kernel
 

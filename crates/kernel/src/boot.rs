@@ -61,6 +61,7 @@ impl Kernel {
             footprints: Default::default(),
             host_residency: Default::default(),
             debugger: run::Debugger::default(),
+            empty_polls: run::EmptyPolls::default(),
             meter: run::Meter::new(plan.metering),
             early_end: run::EarlyEnd::Free,
             supervisor: Box::new(supervisor::Supervisor::new(&plan)),

@@ -70,6 +70,11 @@ impl<K: Ord + Copy, V> IdMap<K, V> {
         self.recent.as_ref().map(|(_, value)| &**value)
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn insert(&mut self, id: K, value: impl Into<Box<V>>) {
         self.put_back();
         match self.search(id) {

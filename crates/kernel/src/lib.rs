@@ -97,6 +97,7 @@ pub struct Kernel {
     waits: wait::Waits,
     spaces: schedule::Spaces<memory::AddressSpace>,
     debugger: run::Debugger,
+    empty_polls: run::EmptyPolls,
     meter: run::Meter,
     early_end: run::EarlyEnd,
     supervisor: Box<supervisor::Supervisor>,

@@ -1,9 +1,9 @@
 //! The host's end of the trace. Clock reads are far too many for a record each, so an unbroken
-//! series of them becomes one.
+//! series of them becomes one. Equal polls keep a record each, but are encoded in bulk.
 
 use tidelock_protocol::HostId;
 use tidelock_protocol::prefetch::PrefetchBudget;
-use tidelock_protocol::record::{Encoder, Event, Record};
+use tidelock_protocol::record::{Call, Encoder, Event, Record};
 
 use crate::platform::Platform;
 use crate::prelude::*;
@@ -14,22 +14,32 @@ pub struct Recorder {
     keeps_only_events: bool,
     /// How many records it has left out for that, since [`Kernel::take_record_count`] was last called.
     skipped: u32,
-    clock_reads: Option<ClockReads>,
+    /// The records that the encoder has yet to be given.
+    held: Option<Series>,
     /// How many records [`Kernel::take_record_count`] has told of.
     reported: u64,
 }
 
-struct ClockReads {
-    thread: Tid,
+/// So many polls fill about one chunk.
+const MAX_HELD_POLLS: u64 = 2048;
+
+struct Series {
     count: u64,
     last_at: Instant,
+    of: Repeated,
+}
+
+enum Repeated {
+    ClockRead(Tid),
+    /// The first of some calls that follow each other by this much, and take no time.
+    Poll(Box<Call<'static>>, Span),
 }
 
 impl Recorder {
     pub fn new(platform: &'static dyn Platform) -> Self {
         let encoder = Encoder::new(platform.wants_payloads());
         let keeps_only_events = platform.wants_only_events();
-        Self { platform, encoder, keeps_only_events, skipped: 0, clock_reads: None, reported: 0 }
+        Self { platform, encoder, keeps_only_events, skipped: 0, held: None, reported: 0 }
     }
 
     pub fn prefetch(&self, prefetch_budget: PrefetchBudget) {
@@ -54,8 +64,8 @@ impl Recorder {
             self.skipped = self.skipped.wrapping_add(1);
             return;
         }
-        if self.clock_reads.is_some() {
-            self.flush_clock_reads();
+        if self.held.is_some() {
+            self.flush_series();
         }
         self.write(at, record);
     }
@@ -71,29 +81,60 @@ impl Recorder {
 
     pub fn record_file(&mut self, at: Instant, event: Event<'_>) {
         let mut frames = Vec::new();
-        self.flush_clock_reads();
+        self.flush_series();
         self.encoder.encode_file(at, event, &mut frames);
         if !frames.is_empty() {
             self.platform.record(&frames);
         }
     }
 
+    #[inline]
     pub fn count_clock_reads(&mut self, thread: Tid, count: u64, last_at: Instant) {
-        match &mut self.clock_reads {
-            Some(reads) if reads.thread == thread => {
-                reads.count += count;
-                reads.last_at = last_at;
+        match &mut self.held {
+            Some(series) if matches!(series.of, Repeated::ClockRead(reader) if reader == thread) => {
+                series.count += count;
+                series.last_at = last_at;
             }
             _ => {
-                self.flush_clock_reads();
-                self.clock_reads = Some(ClockReads { thread, count, last_at });
+                self.flush_series();
+                self.held = Some(Series { count, last_at, of: Repeated::ClockRead(thread) });
             }
+        }
+    }
+
+    /// Records a `call` that has just started and ended. `is_repeat` says that it differs from the last call that
+    /// came here only by its time.
+    #[inline]
+    pub fn record_poll(
+        &mut self,
+        at: Instant,
+        is_repeat: bool,
+        call: impl FnOnce() -> Call<'static>,
+    ) {
+        if self.keeps_only_events {
+            self.skipped = self.skipped.wrapping_add(1);
+            return;
+        }
+        if let Some(Series { count, last_at, of: Repeated::Poll(_, step) }) = &mut self.held
+            && is_repeat
+            && *count < MAX_HELD_POLLS
+            && (*count == 1 || *last_at + *step == at)
+        {
+            (*step, *last_at) = (at - *last_at, at);
+            *count += 1;
+        } else if is_repeat && !matches!(self.held, Some(Series { of: Repeated::ClockRead(_), .. }))
+        {
+            self.flush_series();
+            let of = Repeated::Poll(Box::new(call()), Span::ZERO);
+            self.held = Some(Series { count: 1, last_at: at, of });
+        } else {
+            self.record(at, &Record::Call(call()));
         }
     }
 
     /// Gives up the records that are still held, at the end of the run.
     pub fn finish(&mut self) {
-        self.flush_clock_reads();
+        self.flush_series();
         self.end_chunk();
     }
 
@@ -105,9 +146,16 @@ impl Recorder {
     }
 
     #[inline(never)]
-    fn flush_clock_reads(&mut self) {
-        if let Some(ClockReads { thread, count, last_at }) = self.clock_reads.take() {
-            self.write(last_at, &Record::ClockReads { thread: thread.0, count });
+    fn flush_series(&mut self) {
+        match self.held.take() {
+            Some(Series { count, last_at, of: Repeated::ClockRead(thread) }) => {
+                self.write(last_at, &Record::ClockReads { thread: thread.0, count });
+            }
+            Some(Series { count, of: Repeated::Poll(first, step), .. }) => {
+                let platform = self.platform;
+                self.encoder.encode_repeats(*first, step, count, |frames| platform.record(frames));
+            }
+            None => {}
         }
     }
 

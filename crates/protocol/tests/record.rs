@@ -5,7 +5,7 @@ use tidelock_protocol::record::{
     Arguments, Call, Chunk, Counts, Crossing, DataHash, Decoder, Dropped, Encoder, Event, Frame,
     Packet, Received, Record, Returned, Sent, Stream,
 };
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, Span};
 
 /// The raw material of a record.
 type Makings = (u8, [u64; 12], Vec<u8>);
@@ -126,6 +126,35 @@ proptest! {
     #[test]
     fn records_come_back(all in prop::collection::vec(makings(), 0..40)) {
         assert_round_trip(&all);
+    }
+
+    /// The longest series pass the point at which the model is forgotten.
+    #[test]
+    fn repeats_in_bulk_give_the_frames_of_one_at_a_time(
+        around in prop::collection::vec(makings(), 0..8),
+        numbers in prop::array::uniform12(0..13_u64),
+        count in prop_oneof![9 => 0..5_000_u64, 1 => Just(140_000)],
+        step_ns in 0..300_u64,
+    ) {
+        let makings = (0, numbers, Vec::new());
+        let (_, Record::Call(call)) = record(&makings) else { unreachable!() };
+        let (first, step) = (Call { blocked: false, ..call }, Span::from_nanos(step_ns));
+        let [bulk, single] = [true, false].map(|is_in_bulk| {
+            let (mut encoder, mut out) = (Encoder::new(true), Vec::new());
+            for (place, (at, record)) in around.iter().map(record).enumerate() {
+                encoder.encode(at, &record, &mut out);
+                if place == 2 && is_in_bulk {
+                    encoder.encode_repeats(first, step, count, |frames| out.extend(frames));
+                } else if place == 2 {
+                    for started in (0..count).map(|done| first.started + step * done) {
+                        encoder.encode(started, &Record::Call(Call { started, ..first }), &mut out);
+                    }
+                }
+            }
+            encoder.finish(&mut out);
+            out
+        });
+        prop_assert!(bulk == single);
     }
 
     #[test]

@@ -3,10 +3,9 @@
 
 use syscalls::Sysno;
 use tidelock_protocol::features;
-use tidelock_protocol::record::{self, Record, Returned};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tidelock_protocol::record::{Record, Returned};
 
-use super::{meter, seccomp};
+use super::{Next, meter, seccomp};
 use crate::chaos;
 use crate::error::Unsupported;
 use crate::filesystem::Volume;
@@ -22,10 +21,10 @@ const INSTRUCTION_BYTES: u64 = 2;
 
 impl Kernel {
     /// Starts the running thread's call. When nothing else is due before its cost is paid, the main
-    /// loop would only come straight back to it, so it is attempted at once. Returns true if it was
-    /// a clock read that is over, with the thread free to go on and `registers` updated.
+    /// loop would only come straight back to it, so it is attempted at once. Returns what is next if
+    /// the call was a clock read or a [remembered poll](super::empty_polls), which need no more of the main loop.
     #[inline]
-    pub(super) fn take_call(&mut self, registers: &mut Registers) -> bool {
+    pub(super) fn take_call(&mut self, registers: &mut Registers) -> Option<Next> {
         let syscall = syscall::find(Call::number_in(registers));
         let mut call = Call::new(registers, syscall.map(|it| it.arguments.len() as u8));
         let clock_read = syscall.filter(|syscall| is_clock_read(syscall));
@@ -36,6 +35,7 @@ impl Kernel {
         if clock_read.is_some() {
             self.note_clock_read(registers.rsp);
         }
+        call.started = started;
         let is_next = started < self.quiet_until;
         if is_next {
             self.now = started;
@@ -50,23 +50,41 @@ impl Kernel {
                 if self.user.has_admitter() {
                     self.prepare_to_run();
                 }
-                return true;
+                return Some(self.go_straight_on(registers));
+            }
+            if self.empty_polls.is_on()
+                && clock_read.is_none()
+                && let Some(next) = self.repeat_poll(&call, registers)
+            {
+                return Some(next);
             }
         }
-        call.started = started;
         self.context().begin_call(call, registers);
         if is_next {
             self.attempt_call(&call);
             self.settle_network();
         }
-        false
+        None
+    }
+
+    /// The running thread's call has taken the fast path, and `registers` have its result.
+    #[inline]
+    pub(super) fn go_straight_on(&mut self, registers: &mut Registers) -> Next {
+        if !self.meter.is_metering() {
+            Next::Run
+        } else if self.stays_metered() {
+            Next::Meter
+        } else {
+            self.context().interrupt(registers);
+            self.let_run(registers)
+        }
     }
 
     /// Whether a call with no side effects can take the fast path: it can neither end the thread's
-    /// time slice nor be refused by a filter, and the thread isn't metered.
-    fn can_take_fast_path(&self) -> bool {
+    /// time slice nor be refused by a filter.
+    #[inline]
+    pub(super) fn can_take_fast_path(&self) -> bool {
         !self.scheduler.has_other_ready()
-            && !self.meter.is_metering()
             && self.plan.absent.is_empty()
             && !self.tasks.has_sandboxes()
     }
@@ -88,12 +106,19 @@ impl Kernel {
         let tid = self.tid();
         self.scheduler.begin_attempt(call, &mut self.timers, &mut self.waits);
         self.user.begin_call(call.hash);
+        let notes_touches = self.empty_polls.is_on();
+        if notes_touches {
+            self.user.begin_noting_touches();
+        }
 
         let outcome = self.admitting_stores(|kernel| kernel.run_handler(call));
         if let Some(accesses) = self.user.take_accesses()
             && !syscall::find(call.number).is_some_and(is_clock_read)
         {
             self.recorder.record_accesses(self.now, tid, &accesses);
+        }
+        if notes_touches && matches!(outcome, Err(Error::Block(_) | Error::Unsupported(_))) {
+            self.empty_polls.forget();
         }
         match outcome {
             Ok(value) => self.end_call(call, Returned::Value(value)),
@@ -113,6 +138,9 @@ impl Kernel {
                     self.end_call(call, Returned::Never);
                 }
             },
+        }
+        if notes_touches {
+            self.user.take_touches();
         }
         self.end_attempt();
     }
@@ -182,22 +210,14 @@ impl Kernel {
             if call.has_blocked {
                 self.scheduler.recall_strings(&mut self.user);
             }
-            let (data_hash, other_hash) = self.user.hash().for_record();
-            let record = record::Call {
-                process: pid.0,
-                thread: tid.0,
-                number: call.short_number(),
-                arguments: call.declared_arguments(),
-                started: call.started,
-                blocked: call.has_waited(),
-                result,
-                data_hash,
-                other_hash,
-                text: self.user.text(),
-            };
+            let record = call.record((pid, tid), result, self.user.hash(), self.user.text());
             self.recorder.record(self.now, &Record::Call(record));
         }
         let number = syscall.map(|syscall| syscall.number);
+        match number {
+            Some(number) => self.consider_remembering(call, number, result),
+            None => self.empty_polls.forget(),
+        }
         if let Some(number) = number {
             self.count_transfer(call, number, result);
         }
@@ -216,8 +236,8 @@ impl Kernel {
         if may_be_idle {
             match schedule::is_vain_poll(call, number, result) {
                 Some(true) => {
-                    let data = xxh3_64_with_seed(self.user.text(), hash);
-                    self.consider_rest(Vain::Poll(data));
+                    let vain = Vain::poll(self.user.text(), hash);
+                    self.consider_rest(vain);
                 }
                 Some(false) => self.scheduler.end_idleness(),
                 None => {}

@@ -28,6 +28,7 @@ use super::doubling::Doubling;
 use super::stretch::Stretch;
 use super::unfinished::LONG_COMPUTATION;
 use crate::file::Output;
+use crate::id_map::IdMap;
 use crate::memory;
 use crate::platform::Registers;
 use crate::prelude::*;
@@ -47,7 +48,7 @@ const FRAMES: usize = 3;
 pub struct Meter {
     phase: Phase,
     /// Only those that have had a tick or have been metered, so which are here depends on real time.
-    stretches: BTreeMap<SpaceId, Stretch>,
+    stretches: IdMap<SpaceId, Stretch>,
     /// The latest period in which a thread was parked, and how often that was.
     parkings: (Instant, u32),
     doubling: Option<Doubling>,
@@ -71,7 +72,7 @@ impl Meter {
         let phase = if is_planned(metering) { Phase::Metering } else { Phase::Native };
         Self {
             phase,
-            stretches: BTreeMap::new(),
+            stretches: IdMap::default(),
             parkings: Default::default(),
             doubling: None,
             calibrating: None,
@@ -107,7 +108,7 @@ impl Meter {
     #[inline]
     pub(super) fn end_stretch(&mut self, space: SpaceId) {
         if !self.stretches.is_empty() {
-            self.stretches.remove(&space);
+            self.stretches.remove(space);
         }
     }
 }
@@ -172,7 +173,7 @@ impl Kernel {
     #[inline]
     fn stretch(&mut self) -> &mut Stretch {
         let (since, is_timed) = (self.period(), self.context().pace.is_timing_a_step());
-        let stretch = self.meter.stretches.entry(self.spaces.here()).or_default();
+        let stretch = self.meter.stretches.get_or_default(self.spaces.here());
         stretch.advance(since, self.now, is_timed);
         stretch
     }
@@ -366,9 +367,22 @@ impl Kernel {
     fn count_from_here(&mut self, work: u64, backtrace: &str) {
         let (Pid(process), Tid(thread)) = (self.pid(), self.tid());
         (self.meter.phase, self.meter.doubling) = (Phase::Counted, None);
-        self.meter.stretches.clear();
+        self.meter.stretches = IdMap::default();
         let event = Event::Counted { process, thread, work, backtrace };
         self.recorder.record(self.now, &Record::Event(event));
+    }
+
+    /// Whether [`Self::heed_meter`] would only have the running thread go on metered.
+    #[inline]
+    pub(super) fn stays_metered(&mut self) -> bool {
+        let is_plain = self.meter.doubling.is_none()
+            && !self.has_parked_too_often()
+            && !matches!(self.plan.metering, Metering::Known(_))
+            && self.is_in_stretch()
+            && !self.is_watched();
+        let is_exact = self.is_count_exact();
+        let stretch = self.stretch();
+        is_plain && (is_exact || stretch.is_suspicious()) && !stretch.may_be_near_limit()
     }
 
     /// The current thread is about to run its own code. Returns how, unless that is as usual.
@@ -391,7 +405,7 @@ impl Kernel {
             let since = self.period();
             if self.meter.doubling.is_none()
                 && !self.has_parked_too_often()
-                && !self.meter.stretches.values().any(|stretch| stretch.is_suspicious_in(since))
+                && !self.meter.stretches.iter().any(|(_, stretch)| stretch.is_suspicious_in(since))
             {
                 self.meter.phase = Phase::Native;
             }

@@ -9,6 +9,7 @@ mod calls;
 mod counted;
 mod debug;
 mod doubling;
+mod empty_polls;
 mod hooks;
 mod invariants;
 mod meter;
@@ -30,6 +31,7 @@ use crate::schedule::{CALL_COST, DeferredWork, Step, Vain};
 use crate::task::rseq;
 use crate::{cpu, filesystem, network, process, signal, socket, supervisor};
 
+pub use self::empty_polls::EmptyPolls;
 pub use self::meter::Meter;
 pub use self::unfinished::EarlyEnd;
 pub use self::watchdog::Stall;
@@ -90,9 +92,15 @@ impl Kernel {
         if self.user.has_lent() {
             memory::renew_loans(self);
         }
+        if !matches!(trap, Trap::Syscall) {
+            self.empty_polls.forget();
+        }
         match trap {
-            Trap::Syscall if self.take_call(registers) => return Next::Run,
-            Trap::Syscall => {}
+            Trap::Syscall => {
+                if let Some(next) = self.take_call(registers) {
+                    return next;
+                }
+            }
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Unsupported(what) => self.stop("UnsupportedInstruction", what),
             Trap::Cycle(cycle) => {
@@ -187,6 +195,9 @@ impl Kernel {
             }
             self.quiet_until = event.min(horizon);
             self.now = self.now.max(due);
+            if due == event {
+                self.empty_polls.forget();
+            }
             if due == timer {
                 let (callback, argument) = self.timers.pop().expect("a timer is due");
                 if !self.supervisor.wakes_at(due) {

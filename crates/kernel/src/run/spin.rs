@@ -10,11 +10,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
-use crate::schedule::{Look, Proof, Vain};
+use crate::schedule::{Look, Proof, Quiet, Vain};
 
-const RED_ZONE_BYTES: u64 = 128;
-/// This much of the stack counts as a thread's innermost frames, where a loop's counters usually are.
-const FRAMES_BYTES: usize = 512;
 /// Larger mappings are left out of a hash. Reading a hole in shared memory fills it.
 const MAX_PRIVATE_BYTES: u64 = 1 << 30;
 const MAX_SHARED_BYTES: u64 = 16 << 20;
@@ -29,11 +26,27 @@ impl Kernel {
         if vain == Vain::Instruction && self.spaces.memory_here().is_counted {
             self.add_work(EMULATED_WORK);
         }
-        let state =
-            self.hash_innermost_state() ^ if let Vain::Poll(hash) = vain { hash } else { 0 };
-        if !self.scheduler.ends_idle_round(vain, state) {
-            return;
+        let registers = self.context().registers;
+        if self.is_proof_due(vain, &registers) {
+            self.rest_if_proved_idle();
         }
+    }
+
+    /// The same thread will go on with these `registers`. Returns whether it ends a round that may prove it idle.
+    #[inline]
+    pub(super) fn is_proof_due(&mut self, vain: Vain, registers: &Registers) -> bool {
+        if !self.scheduler.ends_idle_round(vain, registers, &self.user) {
+            return false;
+        }
+        let Quiet { proof, whole_state, calls, .. } = self.context().idleness().quiet;
+        let affordable = self.context().parking.proofs.affordable_bytes(calls);
+        proof.is_some()
+            || whole_state.is_some()
+            || self.spaces.memory_here().committed_bytes() <= affordable
+    }
+
+    #[cold]
+    pub(super) fn rest_if_proved_idle(&mut self) {
         // A loop whose memory changes may be a job that polls between the parts of its work.
         let Some(proof) = self.prove_idle() else { return };
         if !self.context().idleness().has_polled {
@@ -94,18 +107,7 @@ impl Kernel {
         Registers { r11: 0, ..self.context().registers }
     }
 
-    fn hash_innermost_state(&mut self) -> u64 {
-        let registers = self.registers_at_call();
-        let mut frames = [0; FRAMES_BYTES];
-        let start = registers.rsp.wrapping_sub(RED_ZONE_BYTES);
-        if self.user.peek_bytes(start, &mut frames).is_err() {
-            frames.fill(0);
-        }
-        registers.fingerprint(xxh3_64(&frames))
-    }
-
-    /// Called at the end of each idle round. Now and then it compares the thread's whole state with
-    /// what that was a round before.
+    /// Compares the thread's whole state with what that was a round before, or else takes it.
     fn prove_idle(&mut self) -> Option<Proof> {
         let quiet = &mut self.context().idleness().quiet;
         if quiet.proof.is_some() {
@@ -116,9 +118,6 @@ impl Kernel {
             None => self.context().parking.proofs.affordable_bytes(calls),
             Some(_) => u64::MAX,
         };
-        if before.is_none() && self.spaces.memory_here().committed_bytes() > affordable {
-            return None;
-        }
         let parts = self.hashable_memory(affordable)?;
         if before.is_none() {
             let bytes = parts.iter().map(|part| part.end - part.start).sum();

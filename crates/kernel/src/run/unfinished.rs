@@ -40,9 +40,14 @@ impl Kernel {
         *computed = (*computed).max(allowance) - allowance;
     }
 
+    #[inline]
+    pub(super) fn is_in_long_computation(&mut self) -> bool {
+        self.context().pace.computed >= LONG_COMPUTATION
+    }
+
     /// The running thread has made a call, which [may have been in vain](crate::schedule::is_vain_poll).
     pub(super) fn review_computation(&mut self, is_vain: bool) {
-        if !is_vain || self.context().pace.computed < LONG_COMPUTATION {
+        if !is_vain || !self.is_in_long_computation() {
             return self.scheduler.end_recurrence();
         }
         let affordable = self.context().save_up_for_state();
@@ -54,7 +59,7 @@ impl Kernel {
     /// Returns whether the run has stopped, since the running thread has used up its budget. It might take hours
     /// of real time to reach the stop time. Until then its computation holds an early end.
     pub(super) fn stop_if_endless(&mut self) -> bool {
-        if self.context().pace.computed >= LONG_COMPUTATION {
+        if self.is_in_long_computation() {
             self.hold_early_end();
         }
         let budget = self.plan.cpu_budget.max(MIN_BUDGET);

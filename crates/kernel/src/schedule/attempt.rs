@@ -233,7 +233,7 @@ impl Scheduler {
             Returned::Errno(errno) => context.registers.rax = u64::from(errno).wrapping_neg(),
             Returned::Never => {}
         }
-        let may_be_idle = context.pace.is_spinning() || context.idleness.is_some();
+        let may_be_idle = context.may_be_idle();
         self.fresh_work += u64::from(is_fresh_work);
         if self.running() == Some(tid) {
             self.count_against_turn();

@@ -1,7 +1,7 @@
 //! A thread as the scheduler sees it: registers, an address space, and the call it is in.
 //! What Linux attaches to a thread besides is in `task`.
 
-use tidelock_protocol::record::Arguments;
+use tidelock_protocol::record::{self, Arguments, Returned};
 
 use super::attempt::Held;
 use super::counters::Counters;
@@ -267,6 +267,30 @@ impl Call {
     /// Registers that the call doesn't use hold whatever the program left there.
     pub fn declared_arguments(&self) -> Arguments {
         Arguments::new(&self.arguments[..self.argument_count.map_or(6, usize::from)])
+    }
+
+    /// Its record, if it is this thread's and has read these strings.
+    #[inline]
+    pub fn record<'a>(
+        &self,
+        (pid, tid): (Pid, Tid),
+        result: Returned,
+        hash: CallHash,
+        text: &'a [u8],
+    ) -> record::Call<'a> {
+        let (data_hash, other_hash) = hash.for_record();
+        record::Call {
+            process: pid.0,
+            thread: tid.0,
+            number: self.short_number(),
+            arguments: self.declared_arguments(),
+            started: self.started,
+            blocked: self.has_waited(),
+            result,
+            data_hash,
+            other_hash,
+            text,
+        }
     }
 
     pub fn has_waited(&self) -> bool {

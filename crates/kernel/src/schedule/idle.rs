@@ -7,10 +7,14 @@
 
 use syscalls::Sysno;
 use tidelock_protocol::record::Returned;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::glimpse::Glimpse;
 use super::{Call, Scheduler, ThreadContext};
+use crate::platform::Registers;
 use crate::prelude::*;
 use crate::timers::Timers;
+use crate::user::UserMemory;
 
 /// After a disturbance a loop makes a whole round, and at least this many calls, before it rests. It
 /// may look at its flag only every so many calls.
@@ -30,12 +34,19 @@ pub enum Vain {
     Instruction,
 }
 
+impl Vain {
+    /// For a poll that has read these strings, and whose other data have this `hash`.
+    pub fn poll(text: &[u8], hash: u64) -> Self {
+        Self::Poll(xxh3_64_with_seed(text, hash))
+    }
+}
+
 /// It lasts until its thread reads the clock, or does anything but enter the kernel in vain.
 #[derive(Default)]
 pub struct Idleness {
     /// A state that we hope to see again. If it doesn't come back within `patience` entries, another
     /// takes its place, as in Brent's search for a cycle.
-    landmark: u64,
+    landmark: Option<Box<Glimpse>>,
     patience: u32,
     entries_since_landmark: u32,
     /// Whether the landmark keeps coming back.
@@ -65,17 +76,19 @@ pub struct Proof {
 }
 
 impl Idleness {
-    /// Returns whether `state` is the landmark.
-    fn visit(&mut self, state: u64) -> bool {
+    /// Returns whether a thread with these `registers`, whose call had this `hash`, is at the landmark.
+    #[inline]
+    fn visit(&mut self, registers: &Registers, hash: u64, user: &UserMemory) -> bool {
         self.entries_since_landmark += 1;
-        if state == self.landmark {
+        if self.landmark.as_mut().is_some_and(|landmark| landmark.is_like(registers, hash, user)) {
             self.patience = MAX_ROUND.min(2 * core::mem::take(&mut self.entries_since_landmark));
             self.is_repeating = true;
             return true;
         }
         if self.entries_since_landmark > self.patience {
             let patience = MAX_ROUND.min(2 * self.entries_since_landmark);
-            (self.landmark, self.patience, self.entries_since_landmark) = (state, patience, 0);
+            self.landmark = Some(Glimpse::take(registers, hash, user));
+            (self.patience, self.entries_since_landmark) = (patience, 0);
             (self.is_repeating, self.quiet) = Default::default();
         }
         false
@@ -87,19 +100,53 @@ impl ThreadContext {
         self.idleness.get_or_insert_default()
     }
 
+    #[inline]
+    pub(super) fn may_be_idle(&self) -> bool {
+        self.pace.is_spinning() || self.idleness.is_some()
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.idleness.as_ref().is_some_and(|idleness| idleness.is_repeating)
     }
 }
 
 impl Scheduler {
-    /// The current thread has entered the kernel in vain, in this `state`. Returns whether that ends a
-    /// round in which it could have seen all that has happened.
-    pub fn ends_idle_round(&mut self, vain: Vain, state: u64) -> bool {
+    /// Whether no other thread is ready, or would become so by a step of the running one.
+    #[inline]
+    pub fn is_running_alone(&self) -> bool {
+        !self.has_other_ready() && self.parked.is_empty() && self.napping.is_empty()
+    }
+
+    /// What [`Self::end_call`] does for a call that moves nothing, if the thread [runs alone](Self::is_running_alone).
+    #[inline]
+    pub fn end_lone_poll(&mut self, number: Sysno, result: Returned) -> bool {
+        self.churn.note_headway();
+        let context = self.current();
+        context.counters.note_call(number, result);
+        context.may_be_idle()
+    }
+
+    /// What [`Self::next_step`] does when such a thread goes back to its own code.
+    #[inline]
+    pub fn return_alone(&mut self) {
+        self.steps += 1;
+        self.disturbances += u64::from(!self.current().is_idle());
+    }
+
+    /// The current thread has entered the kernel in vain, and will go on with these `registers`. Returns whether
+    /// that ends a round in which it could have seen all that has happened.
+    #[inline]
+    pub fn ends_idle_round(
+        &mut self,
+        vain: Vain,
+        registers: &Registers,
+        user: &UserMemory,
+    ) -> bool {
+        let hash = if let Vain::Poll(hash) = vain { hash } else { 0 };
         let disturbances = self.disturbances;
         let idleness = self.current().idleness();
         idleness.has_polled |= vain != Vain::Instruction;
-        let is_landmark = idleness.visit(state);
+        let is_landmark = idleness.visit(registers, hash, user);
         let quiet = &mut idleness.quiet;
         if quiet.disturbances != disturbances {
             *quiet = Quiet { disturbances, ..Quiet::default() };

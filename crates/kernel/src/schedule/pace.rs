@@ -202,6 +202,11 @@ impl CallPricing {
         }
     }
 
+    /// Whether the thread has made more polls since its last progress than ordinary programs do.
+    pub fn is_polling(&self) -> bool {
+        self.polls > ORDINARY_POLLS
+    }
+
     /// Whether the thread should let the others run after every call.
     pub fn is_spinning(&self) -> bool {
         self.spun > CALL_COST * SHARE_OF_SPIN * 2

@@ -4,6 +4,7 @@
 mod buffer;
 mod overheard;
 mod stack_room;
+mod touches;
 
 use core::cell::{Cell, RefCell};
 use core::marker::PhantomData;
@@ -18,6 +19,8 @@ use crate::prelude::*;
 
 pub use buffer::{Buffer, IoVec};
 pub use stack_room::{StackRoom, StackRooms};
+use touches::Direction;
+pub use touches::Touches;
 
 /// An address in the caller's memory, not yet checked.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -95,6 +98,7 @@ pub struct UserMemory {
     text: RefCell<Vec<u8>>,
     /// Each [`Access`] of the present attempt, in a replay that shows them.
     accesses: Option<RefCell<Vec<u8>>>,
+    touches: Option<Box<RefCell<Touches>>>,
     /// Lent during an attempt, if stacks may grow.
     stack_rooms: StackRooms,
     /// See [`Self::stage`].
@@ -153,6 +157,7 @@ impl UserMemory {
             hash: Cell::default(),
             text: RefCell::default(),
             accesses,
+            touches: None,
             stack_rooms: StackRooms::default(),
             staged: Vec::new(),
             admitter: None,
@@ -252,7 +257,7 @@ impl UserMemory {
             return self.staged_at(address).map(drop);
         }
         self.platform.write(address, from).or_else(|_| self.admit_and_write(address, from))?;
-        self.note_access(address, from);
+        self.note_access(Direction::Write, address, from);
         absorb(self, from);
         Ok(())
     }
@@ -351,7 +356,7 @@ impl UserMemory {
             return self.read_staged(address, into);
         }
         self.platform.read(address, into).or_else(|_| self.admit_and_read(address, into))?;
-        self.note_access(address, into);
+        self.note_access(Direction::Read, address, into);
         Ok(())
     }
 
@@ -422,7 +427,7 @@ impl UserMemory {
     }
 
     #[inline]
-    fn note_access(&self, address: u64, bytes: &[u8]) {
+    fn note_access(&self, direction: Direction, address: u64, bytes: &[u8]) {
         #[cold]
         #[inline(never)]
         fn note(accesses: &mut Vec<u8>, address: u64, bytes: &[u8]) {
@@ -433,6 +438,9 @@ impl UserMemory {
         }
         if let Some(accesses) = &self.accesses {
             note(&mut accesses.borrow_mut(), address, bytes);
+        }
+        if let Some(touches) = &self.touches {
+            touches.borrow_mut().add(direction, address, bytes);
         }
     }
 

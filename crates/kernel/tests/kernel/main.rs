@@ -10,4 +10,5 @@ mod features;
 mod fuzz;
 mod layers;
 mod meter;
+mod polls;
 mod syscalls;

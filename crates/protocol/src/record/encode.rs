@@ -14,7 +14,7 @@ use super::model::{
 use super::slots::Slots;
 use super::wire::{Output, tag, zigzag};
 use super::{Call, Counts, DataHash, Dropped, Event, FileKind, Received, Record, Returned, Sent};
-use crate::{HostId, Instant};
+use crate::{HostId, Instant, Span};
 
 /// A chunk ends with the record that takes it to this size, so that its frame mostly fits a page.
 const CHUNK_BYTES: usize = 3840;
@@ -80,6 +80,55 @@ impl Encoder {
             || self.payload_bytes >= CHUNK_PAYLOAD_BYTES
         {
             self.end_chunk(frames);
+        }
+    }
+
+    /// Takes `count` calls that are like the `first`, follow each other by `step`, and end when they start. The
+    /// frames are those that [`Self::encode`] would make of them, and go to `take` one by one.
+    pub fn encode_repeats(
+        &mut self,
+        first: Call<'_>,
+        step: Span,
+        count: u64,
+        mut take: impl FnMut(&[u8]),
+    ) {
+        /// The model has learnt all of a series from so many of its calls, unless it is forgotten meanwhile.
+        const LEARNT_AFTER: u64 = 3;
+        let (mut done, mut in_this_chunk) = (0, 0);
+        while done < count {
+            let call = Call { started: first.started + step * done, ..first };
+            let (mut frames, tags_before) = (Vec::new(), self.out.column(Tags as usize).len());
+            let bytes_before = self.out.bytes_through(Events);
+            self.encode(call.started, &Record::Call(call), &mut frames);
+            (done, in_this_chunk) = (done + 1, in_this_chunk + 1);
+            if !frames.is_empty() {
+                take(&frames);
+                in_this_chunk = 0;
+            } else if in_this_chunk >= LEARNT_AFTER
+                && let &[tag, mask] = &self.out.column(Tags as usize)[tags_before..]
+                && self.out.bytes_through(Events) == bytes_before + 2
+            {
+                // The call that ends the chunk takes the usual way.
+                let room = (CHUNK_BYTES - 1 - self.out.bytes_through(Events)) / 2;
+                let more = (room as u64).min(count - done);
+                self.repeat_call(&call, [tag, mask], more, call.started + step * more);
+                done += more;
+            }
+        }
+    }
+
+    /// Adds `count` calls that are just as predicted, and so have only these `tags`. The last is at `end`.
+    fn repeat_call(&mut self, call: &Call<'_>, tags: [u8; 2], count: u64, end: Instant) {
+        let mut one = Counts::default();
+        one.count(&Record::Call(*call));
+        self.label.counts.syscalls += count;
+        self.label.counts.eagains += count * one.eagains;
+        self.label.records += count;
+        self.label.latest = self.label.latest.max(end);
+        self.model.note_thread(end, call.thread);
+        self.out.bytes(Tags, &tags.repeat(count as usize));
+        if let Some(hash) = call.data_hash {
+            self.data_hash = (0..count).fold(self.data_hash, |so_far, _| so_far.then(hash));
         }
     }
 

@@ -43,6 +43,8 @@ pub struct Machine {
     /// The process that is running.
     pub here: Cell<SpaceId>,
     pub horizon: Cell<Instant>,
+    /// The main loop asks for one in each pass.
+    pub outlooks: Cell<u64>,
 }
 
 impl Machine {
@@ -52,7 +54,7 @@ impl Machine {
         state.processes.insert(SpaceId::FIRST, Process::default());
         state.files.inputs.write(0, program_file().as_bytes());
         let (here, horizon) = (SpaceId::FIRST.into(), Instant::ZERO.into());
-        Box::leak(Box::new(Self { state: state.into(), here, horizon }))
+        Box::leak(Box::new(Self { state: state.into(), here, horizon, outlooks: 0.into() }))
     }
 
     pub fn scrap(&self) {
@@ -262,6 +264,7 @@ impl Platform for Machine {
     }
 
     fn outlook(&self) -> Outlook {
+        self.outlooks.update(|count| count + 1);
         let horizon = self.horizon.get();
         let next_arrival = Some(self.next_arrival()).filter(|&arrival| arrival < horizon);
         Outlook { horizon, next_arrival: next_arrival.unwrap_or(Instant::NEVER) }

@@ -1,6 +1,7 @@
 //! Tests of the whole use the built binary, as a user would. This is what they have in common.
 
 pub mod bucket;
+pub mod cgroup;
 pub mod circumstances;
 pub mod contract;
 pub mod fleet;

@@ -1,14 +1,13 @@
 //! Whatever a machine lacks, and whenever files are rebuilt, each stored result is that of a plain run.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 
+use tidelock_tests::cgroup::{Group, NO_GROUPS};
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
-use tidelock_tests::{Bench, Ended, alone, binary, eventually, execute};
+use tidelock_tests::{Bench, Ended, alone, binary, execute};
 
 const SWEEP: &str = "sweep s.yaml --store store --rerun-percent 0 --seeds";
-const NO_GROUPS: &str = "skipped, since no control group can be made here";
 
 fn with_hook(bench: &Bench, hook: &str, arguments: &str) -> Ended {
     execute(bench.command(arguments.split(' ')).env("HOOK", hook).env("BENCH", bench.path("")))
@@ -23,38 +22,6 @@ fn contained(bench: &Bench, before: &str, hook: &str, arguments: &str) -> Ended 
         .arg(binary("tidelock"));
     command.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
     execute(command.env("HOOK", hook))
-}
-
-/// A control group with one limit.
-struct Group(PathBuf);
-
-impl Group {
-    /// `files` has the limit's name in each version of cgroups. Returns `None` where our own group can have
-    /// no such child.
-    fn new(bench: &Bench, controller: &str, files: &[&str], limit: u64) -> Option<Self> {
-        let own_groups = fs::read_to_string("/proc/self/cgroup").unwrap();
-        let own_in = |hierarchy: &str| {
-            let own =
-                own_groups.lines().find_map(|line| line.split_once(&format!(":{hierarchy}:")));
-            Some(PathBuf::from(format!("/sys/fs/cgroup/{hierarchy}{}", own?.1)))
-        };
-        let name = format!("tidelock-{}", bench.path("").file_name().unwrap().display());
-        let folder = own_in(controller).or(own_in(""))?.join(name);
-        let group = fs::create_dir(&folder).ok().map(|()| Self(folder))?;
-        let file = files.iter().map(|file| group.0.join(file)).find(|file| file.exists())?;
-        fs::write(file, limit.to_string()).unwrap();
-        Some(group)
-    }
-
-    fn enter(&self) -> String {
-        format!("echo $$ > {}/cgroup.procs", self.0.display())
-    }
-}
-
-impl Drop for Group {
-    fn drop(&mut self) {
-        eventually("the group is empty", || fs::remove_dir(&self.0).is_ok());
-    }
 }
 
 /// Compares each stored result with a plain run, and then has a sound machine finish the sweep.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidelock_inputs::Listing;
 use tokio::time::Instant;
 
+use super::crowding::Limits;
 use super::queue::RunQueue;
 use super::size::Costs;
 use crate::feed::SharedFold;
@@ -44,6 +45,7 @@ pub(super) struct Agenda {
     /// The runs for which no machine was fit, and since when. `None` if that was before the sweep was woken.
     pub postponed: BTreeMap<RunName, Option<Instant>>,
     pub costs: Costs,
+    pub limits: Limits,
     /// A run that has had a result.
     pub control: Option<RunName>,
     pub passes: Passes,
@@ -183,7 +185,8 @@ impl Agenda {
 
     /// Forgets all that follows from the sweep's facts, until it is woken again.
     pub fn forget(&mut self) {
-        (self.fold, self.awake_since, self.inputs, self.abandoned) = Default::default();
+        (self.fold, self.awake_since, self.inputs, self.abandoned, self.limits) =
+            Default::default();
         (self.ordered_runs, self.lost, self.waiting, self.postponed) = Default::default();
         for lane in self.lanes.values_mut() {
             (lane.state, lane.runs, lane.fresh, lane.again) = Default::default();

@@ -116,6 +116,7 @@ impl Agenda {
             build: self.lanes[&order].terms.build.clone(),
             memory_bytes: self.costs.room_on(&asker.member.profile),
             jobs_to_come: None,
+            neighbours: 0,
             job,
         }
     }

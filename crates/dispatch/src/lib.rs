@@ -16,6 +16,7 @@ mod attendance;
 pub mod backpressure;
 pub mod blame;
 mod choose;
+mod crowding;
 mod desk;
 mod messages;
 mod office;
@@ -269,6 +270,9 @@ impl Dispatcher {
             }
         }
         self.release(report.job, now);
+        if report.was_crowded || report.cost.is_some() {
+            self.adjust_limit(worker, sweep, report.was_crowded);
+        }
         let member = self.roster.member_mut(worker);
         member.stalled_since = None;
         member.rests.retain(|_, until| now < *until);

@@ -62,7 +62,7 @@ pub struct Profile {
     pub id: WorkerId,
     /// As its results have it.
     pub name: String,
-    /// Equal among workers that share their processors.
+    /// `HOST/PROCESSOR`, which is equal among workers that share their processors.
     pub machine: String,
     pub processors: usize,
     /// The most runs that it makes at once.
@@ -106,6 +106,9 @@ pub struct Assignment {
     pub memory_bytes: u64,
     /// About how many of the jobs that are queued now will go to the same worker.
     pub jobs_to_come: Option<usize>,
+    /// How many runs of the sweep other workers on the same host may be making meanwhile.
+    #[serde(default)]
+    pub neighbours: usize,
     pub job: Job,
 }
 
@@ -120,6 +123,9 @@ pub struct Report {
     /// For how long the worker wants no other job of this sweep.
     pub rest: Duration,
     pub obstacle: Option<Obstacle>,
+    /// Whether a run has lacked memory or process ids that its neighbours may have had.
+    #[serde(default)]
+    pub was_crowded: bool,
 }
 
 /// Why a worker could not do a job, though no run is to blame.
@@ -199,6 +205,12 @@ impl Allowed {
     pub fn admits(&self, build: &Build) -> bool {
         let is_allowed = |binary| self.any_binary || self.binaries.contains(&binary);
         build.version == self.version || build.binary.is_some_and(is_allowed)
+    }
+}
+
+impl Profile {
+    pub(super) fn host(&self) -> &str {
+        self.machine.rsplit_once('/').map_or(&self.machine, |(host, _processor)| host)
     }
 }
 

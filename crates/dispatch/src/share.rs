@@ -124,8 +124,12 @@ impl Dispatcher {
         let assignment =
             chosen.or_else(|| has_room.then(|| self.race(worker, free_bytes, None, now))?)?;
         let workers = self.roster.present(assignment.job.policy.lease, now).count().max(1);
-        let assignment =
-            Assignment { jobs_to_come: Some(self.queued_jobs() / workers), ..assignment };
+        let neighbours = self.neighbours(self.roster.member(worker), assignment.sweep, now);
+        let assignment = Assignment {
+            jobs_to_come: Some(self.queued_jobs() / workers),
+            neighbours,
+            ..assignment
+        };
         self.lease(worker, assignment.clone(), now);
         Some(assignment)
     }
@@ -161,6 +165,7 @@ impl Dispatcher {
         let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
         agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
             && member.rests.get(&sweep).is_none_or(|&until| until <= now)
+            && self.host_has_room(member, sweep)
     }
 
     /// The orders that may have a job, by priority, and then first those of the user who has the fewest. Among one

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, Once, PoisonError};
 
 use tidelock_engine::MANY_HOSTS;
@@ -21,13 +21,15 @@ pub(crate) struct Packing {
     reruns_failures: bool,
     /// Whether a run has found that packing costs less.
     pays: AtomicBool,
+    /// How many runs this host may have at once, if other workers share it. Otherwise 0.
+    runs_on_host: AtomicU64,
     /// For each signature, the lowest seed for which this worker has asked for a rerun.
     checked: Mutex<BTreeMap<String, u64>>,
 }
 
 impl Packing {
     pub fn new(asked: PackMode, definition: &Definition) -> Self {
-        let (pays, checked) = Default::default();
+        let (pays, runs_on_host, checked) = Default::default();
         let reruns_failures = asked == PackMode::Confirmed || definition.course.fork.is_some();
         Self {
             asked,
@@ -35,8 +37,19 @@ impl Packing {
             has_many_hosts: definition.processes >= MANY_HOSTS as u64,
             reruns_failures,
             pays,
+            runs_on_host,
             checked,
         }
+    }
+
+    /// This worker makes up to `own` runs at once, and others on its host may make so many `neighbours`.
+    pub fn expect_company(&self, own: usize, neighbours: usize) {
+        let runs = if neighbours == 0 { 0 } else { own.saturating_add(neighbours) };
+        self.runs_on_host.store(runs as u64, Relaxed);
+    }
+
+    pub fn has_company(&self) -> bool {
+        self.runs_on_host.load(Relaxed) > 0
     }
 
     /// Returns how to make a run of `job` that is no screen.
@@ -69,7 +82,12 @@ impl Packing {
 
     /// Returns how to make a first run that is to be a result.
     pub fn exact_mode(&self, admission: &Admission) -> PackMode {
-        let gains = || self.pays.load(Relaxed) || admission.is_short_of_ids();
+        let ids_on_host = self.processes.saturating_mul(self.runs_on_host.load(Relaxed));
+        let gains = || {
+            self.pays.load(Relaxed)
+                || admission.is_short_of_ids()
+                || !admission.has_ids_for(ids_on_host)
+        };
         match self.asked {
             PackMode::Auto if self.has_many_hosts && gains() => PackMode::Confirmed,
             asked => asked,

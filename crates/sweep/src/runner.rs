@@ -65,6 +65,8 @@ pub struct Runner {
     /// Whether a screen of this worker's has disagreed with its exact run.
     pub(crate) distrusts_screens: AtomicBool,
     failures_in_a_row: AtomicU32,
+    /// As [`Report::was_crowded`](crate::dispatch::Report::was_crowded), until a job has reported it.
+    pub(crate) was_crowded: AtomicBool,
 }
 
 pub struct Setup<'a> {
@@ -120,6 +122,7 @@ impl Runner {
             beginning: OwnBeginning::default(),
             distrusts_screens: AtomicBool::new(false),
             failures_in_a_row: AtomicU32::new(0),
+            was_crowded: AtomicBool::new(false),
             sweep,
         })
     }
@@ -258,6 +261,11 @@ impl Runner {
             Ending::Unfit(Lack::Disk, reason) if !self.has_peers => {
                 let action = format!("run seed {}", task.run);
                 return Err(Error::Machine { action, cause: io::Error::other(reason) });
+            }
+            Ending::Unfit(Lack::Room, reason) if self.packing.has_company() => {
+                info!(seed = task.run.seed, reason, "leaving the run until this machine has fewer");
+                self.was_crowded.store(true, Relaxed);
+                None
             }
             Ending::Failed(reason) | Ending::Unfit(_, reason) => {
                 self.failed_attempt(&task.run, reason, is_unfit, took).map(Event::NoResult)

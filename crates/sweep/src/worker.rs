@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -199,7 +200,8 @@ impl Worker {
             warn!(obstacle = ?report.obstacle, "putting the job back");
             self.ended.push(report);
         }
-        if self.slot.is_some() {
+        // A worker that gets no job has lost no time to the keepers, however late they say so.
+        if answer.job.is_some() {
             let delay = began.elapsed().saturating_sub(answer.waited);
             self.workplace.backpressure.add(Activity::Queue, delay);
         }
@@ -257,6 +259,7 @@ impl Runner {
     /// Does a job of this runner's sweep, as soon as the machine has room for it.
     pub async fn execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
         self.admission.expect_jobs(assignment.jobs_to_come);
+        self.packing.expect_company(self.workplace.room.parallelism.jobs, assignment.neighbours);
         let mode = self.packing.mode_for(&assignment.job, &self.admission);
         if self.has_peers
             && self.workplace.room.is_empty()
@@ -275,6 +278,7 @@ impl Runner {
         // Workers that don't pack would go by a figure that is too low.
         let memory_bytes = if mode.is_packed() { 0 } else { memory_bytes };
         let rest = self.rest().unwrap_or_default();
-        Ok(Report { cost, memory_bytes, rest, ..Report::default() })
+        let was_crowded = self.was_crowded.swap(false, Relaxed);
+        Ok(Report { cost, memory_bytes, rest, was_crowded, ..Report::default() })
     }
 }

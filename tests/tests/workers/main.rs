@@ -5,6 +5,7 @@ mod certificates;
 mod drawn_names;
 mod hunts;
 mod leaving;
+mod neighbours;
 mod recovery;
 mod rig;
 mod rollbacks;

@@ -159,7 +159,9 @@ class Machines:
     def start(self, name: str, host: str, *words: str) -> None:
         home = self.folder / name
         home.mkdir()
-        machine = ["unshare", "--uts", "sh", "-c", f'hostname {host}; exec "$@"', "sh", self.tidelock, *words]
+        # A real server has processors of its own.
+        program = ["nice", "-n", "19" if words[0] == "worker" else "0", self.tidelock]
+        machine = ["unshare", "--uts", "sh", "-c", f'hostname {host}; exec "$@"', "sh", *program, *words]
         with open(f"{home}.log", "w") as log:
             environment = {"PATH": os.environ["PATH"], "HOME": str(home)}
             self.processes[name] = subprocess.Popen(machine, cwd=home, env=environment, stderr=log, process_group=0)

@@ -3,12 +3,17 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::{Answer, Call, Dispatcher, Scope, TICK};
 use crate::job::WorkerId;
+
+/// After a longer round of handing out jobs than this, the desk rests for so many times as long.
+const LONG_ROUND: Duration = Duration::from_micros(500);
+const REST_PER_ROUND: u32 = 9;
 
 pub struct Desk {
     state: Mutex<State>,
@@ -74,7 +79,12 @@ impl Desk {
                 _ = ticks.tick() => self.state().dispatcher.tick(Instant::now()),
                 () = self.has_changed.notified() => {}
             }
-            self.state().hand_out(Instant::now());
+            let began = Instant::now();
+            self.state().hand_out(began);
+            // A round may look at a thousand idle workers in vain, and each of their calls asks for another.
+            if began.elapsed() > LONG_ROUND {
+                sleep(TICK.min(REST_PER_ROUND * began.elapsed())).await;
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidelock_untrusted::invalid;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -26,7 +28,8 @@ use tower::ServiceExt;
 use tracing::{info, warn};
 
 use crate::gate::Gate;
-use crate::{Address, Certificate};
+use crate::tls::BULK;
+use crate::{Address, Certificate, Member, Role};
 
 /// What a server logs once its port is its own.
 pub const LISTENING: &str = "listening for the fleet";
@@ -51,11 +54,14 @@ pub async fn bind(planned: &Address, instead: Option<SocketAddr>) -> io::Result<
 
 /// Anybody can connect, so those that have yet to show a certificate get only a part of the descriptors.
 /// Beyond that, each takes the place of the oldest.
+///
+/// Connections that carry a keeper's rounds are served by the threads of `rounds`, where no client delays them.
 pub async fn serve(
     listener: TcpListener,
     tls: rustls::ServerConfig,
     gate: Gate,
     routes: Router,
+    rounds: Option<Handle>,
 ) -> Infallible {
     let routes = gate.routes().fallback_service(routes);
     let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(tls)), JoinSet::new());
@@ -65,7 +71,12 @@ pub async fn serve(
     loop {
         tokio::select! {
             Some(ended) = handshakes.join_next() => if let Ok(Some(stream)) = ended {
-                connections.spawn(converse(stream, gate.clone(), routes.clone()));
+                let (gate, routes) = (gate.clone(), routes.clone());
+                if let Some(rounds) = rounds.as_ref().filter(|_| carries_rounds(&stream)) {
+                    connections.spawn_on(async { converse(adopt(stream).ok()?, gate, routes).await }, rounds);
+                } else {
+                    connections.spawn(converse(stream, gate, routes));
+                }
             },
             accepted = listener.accept(), if handshakes.len() <= max_handshakes => match accepted {
                 Ok((stream, _)) => by_age.push_back(handshakes.spawn(greet(stream, acceptor.clone()))),
@@ -89,6 +100,20 @@ async fn greet(stream: TcpStream, acceptor: TlsAcceptor) -> Option<TlsStream<Tcp
         Ok(stream) => Some(stream),
         Err((_, stream)) => linger(stream).await.and(None),
     }
+}
+
+fn carries_rounds(stream: &TlsStream<TcpStream>) -> bool {
+    let session = stream.get_ref().1;
+    let member = session.peer_certificates().and_then(|chain| Member::of(chain.first()?));
+    member.is_some_and(|member| member.role == Role::Keeper)
+        && session.alpn_protocol() != Some(BULK)
+}
+
+/// Has the calling runtime wait for the socket, in place of the one that has accepted it.
+fn adopt(mut stream: TlsStream<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
+    let socket = stream.get_mut().0;
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(stream)
 }
 
 /// The connection is cut, with any transfer on it, as soon as the `gate` refuses its certificate. The client then

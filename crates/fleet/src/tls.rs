@@ -26,6 +26,9 @@ use crate::{Certificate, Credentials, Member, Role, Server, locked};
 /// Shorter than a server keeps a connection that isn't used.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The protocol that a keeper names for those of its connections that carry no rounds. It is HTTP/1.1 all the same.
+pub(crate) const BULK: &[u8] = b"tidelock-bulk";
+
 /// The only way to a fleet's servers of one role. A request reaches the very server that it is for, and
 /// no other on that machine. Clones share their connections.
 #[derive(Clone)]
@@ -51,8 +54,11 @@ impl Dialer {
         Ok(Self { role, config: config.into(), by_host, clients: Arc::default() })
     }
 
+    /// Its connections are for [`BULK`].
     pub fn with_own_connections(&self) -> Self {
-        Self { clients: Arc::default(), ..self.clone() }
+        let mut config = ClientConfig::clone(&self.config);
+        config.alpn_protocols = vec![BULK.into()];
+        Self { config: config.into(), clients: Arc::default(), ..self.clone() }
     }
 
     /// `path` begins with a slash.
@@ -130,12 +136,14 @@ impl Credentials {
     /// Admits only clients with a certificate. [`Member::of`](crate::Member::of) says whose it is.
     pub fn server_config(&self) -> io::Result<ServerConfig> {
         let clients = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
-        ServerConfig::builder_with_provider(provider())
+        let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .map_err(invalid)?
             .with_client_cert_verifier(clients.build().map_err(invalid)?)
             .with_single_cert(self.chain()?, self.private_key()?)
-            .map_err(invalid)
+            .map_err(invalid)?;
+        config.alpn_protocols = vec![BULK.into(), b"http/1.1".into()];
+        Ok(config)
     }
 
     pub fn client_config(&self) -> io::Result<ClientConfig> {

@@ -1,4 +1,4 @@
-//! Runs a duty on threads of its own. However long it computes, or waits for a lock or a disk, the keeper's
+//! Runs a duty, or the clients' connections, on threads of its own. However long it computes, or waits for a lock or a disk, the keeper's
 //! rounds, its answers to the other keepers and the renewal of its seat go on.
 
 use std::io;
@@ -16,9 +16,18 @@ pub struct Apart(Option<Runtime>);
 
 impl Apart {
     pub fn new() -> io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(THREADS).max_blocking_threads(BLOCKING_THREADS).thread_name("duty");
-        Ok(Self(Some(builder.enable_all().build()?)))
+        Self::of(
+            Builder::new_multi_thread().max_blocking_threads(BLOCKING_THREADS).thread_name("duty"),
+        )
+    }
+
+    /// Each of a thousand workers may be shaking hands at once, as after an election.
+    pub fn for_clients() -> io::Result<Self> {
+        Self::of(Builder::new_multi_thread().thread_name("clients"))
+    }
+
+    fn of(builder: &mut Builder) -> io::Result<Self> {
+        Ok(Self(Some(builder.worker_threads(THREADS).enable_all().build()?)))
     }
 
     /// Begins `work` at once, and ends it if the future is dropped. That gives `None` if the work has panicked.

@@ -39,6 +39,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Result};
 use tidelock_untrusted::{Directory, invalid, private};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::warn;
@@ -177,6 +178,7 @@ pub async fn serve(
         failure: watch::Sender::new(None),
         cannot_open: AtomicBool::new(false),
         revocations: Revocations::default(),
+        relay: relay::Relay::new(&peers),
         elections: AtomicU64::new(0),
         version: options.version,
         authority: plan.credentials.authority_hash()?,
@@ -196,7 +198,10 @@ pub async fn serve(
         Life { keeper: keeper.clone(), folder, journal, to_give_up: options.give_up, refusals };
     // A disk that hangs can block this thread, and the keeper must then still find that out and say so.
     let mut apart = JoinSet::new();
-    apart.spawn(listener::serve(listener, tls, keeper.revocations.gate.clone(), routes));
+    let (clients, gate) = (Apart::for_clients()?, keeper.revocations.gate.clone());
+    let serving =
+        clients.run(listener::serve(listener, tls, gate, routes, Some(Handle::current())));
+    apart.spawn(async { serving.await.expect("the listener has panicked") });
     apart.spawn(revocations::follow(keeper));
     apart.spawn(async move { disk.keep_trying().await });
     tokio::select! {
@@ -282,6 +287,7 @@ struct Keeper {
     /// Whether its last try to open its journal has failed.
     cannot_open: AtomicBool,
     revocations: Revocations,
+    relay: relay::Relay,
     /// As [`Status::elections`].
     elections: AtomicU64,
     version: &'static str,

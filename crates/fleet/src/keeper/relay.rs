@@ -1,6 +1,8 @@
 //! The elected keeper may reach the other keepers, and so stay elected, while some clients can't reach
 //! it. Those ask any keeper to *relay* their calls to its duties.
 
+use std::time::Duration;
+
 use axum::extract::Request;
 use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
@@ -8,6 +10,8 @@ use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
 use tidelock_ledger::Result;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use super::decision::KeeperIndex;
 use super::peers::{Peers, REPORT_TIMEOUT};
@@ -18,15 +22,41 @@ use crate::{Member, Role};
 /// A header with the caller for whom a keeper speaks, as percent-encoded JSON.
 const CALLER: &str = "tidelock-caller";
 
+/// An answer to who is elected serves all the calls of so long. After an election a thousand workers may relay theirs.
+const FINDING_AGE: Duration = Duration::from_millis(250);
+
+pub struct Relay {
+    peers: Peers,
+    /// When the other keepers were last asked, and which was elected.
+    finding: Mutex<Option<(Instant, Option<KeeperIndex>)>>,
+}
+
+impl Relay {
+    pub fn new(peers: &Peers) -> Self {
+        Self { peers: peers.with_own_connections(), finding: Mutex::default() }
+    }
+
+    async fn elected(&self) -> Result<KeeperIndex> {
+        let (began, mut finding) = (Instant::now(), self.finding.lock().await);
+        if finding.is_none_or(|(time, _)| time + FINDING_AGE < began) {
+            let keeper = ask_who_is_elected(&self.peers).await;
+            *finding = Some((Instant::now(), keeper));
+        }
+        finding
+            .and_then(|(_, keeper)| keeper)
+            .ok_or_else(|| unavailable("it knows of no elected keeper"))
+    }
+}
+
 /// Has the elected keeper answer `request` as if `caller` had sent it there.
 pub async fn pass_on(
-    peers: &Peers,
+    relay: &Relay,
     caller: &Member,
     request: Request,
     limit_bytes: usize,
 ) -> Result<Response> {
-    let keeper = elected(peers).await?;
-    let onward = peers.request(Method::POST, keeper, request.uri().path());
+    let keeper = relay.elected().await?;
+    let onward = relay.peers.request(Method::POST, keeper, request.uri().path());
     let body = axum::body::to_bytes(request.into_body(), limit_bytes).await.map_err(unavailable)?;
     let caller = serde_json::to_vec(caller).expect("it is plain data");
     let caller = String::from_iter(url::form_urlencoded::byte_serialize(&caller));
@@ -34,7 +64,7 @@ pub async fn pass_on(
     // The client watches only this keeper, and would wait out its whole timeout for a paused one.
     let replaced = async {
         tokio::time::sleep(REPORT_TIMEOUT).await;
-        while elected(peers).await.is_ok_and(|now| now == keeper) {
+        while relay.elected().await.is_ok_and(|now| now == keeper) {
             tokio::time::sleep(REPORT_TIMEOUT).await;
         }
     };
@@ -59,8 +89,8 @@ pub fn unwrap_caller(mut request: Request, sender: Role) -> Result<Request> {
     Ok(request)
 }
 
-async fn elected(peers: &Peers) -> Result<KeeperIndex> {
-    let nobody = || unavailable("it knows of no elected keeper");
+async fn ask_who_is_elected(peers: &Peers) -> Option<KeeperIndex> {
+    let nobody = || unavailable("it isn't elected");
     let ask = async |keeper: KeeperIndex| {
         let request = peers.request(Method::GET, keeper, wire::STATUS).timeout(REPORT_TIMEOUT);
         let status: Status =
@@ -70,5 +100,5 @@ async fn elected(peers: &Peers) -> Result<KeeperIndex> {
     };
     let asks =
         peers.others().map(|keeper| ask(keeper).boxed()).chain([async { Err(nobody()) }.boxed()]);
-    select_ok(asks).await.map(|(keeper, _)| keeper).map_err(|_| nobody())
+    select_ok(asks).await.map(|(keeper, _)| keeper).ok()
 }

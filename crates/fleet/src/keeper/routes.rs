@@ -327,7 +327,7 @@ async fn duty(
         if !request.headers().contains_key(wire::RELAY) {
             return Err(not_elected());
         }
-        return Ok(relay::pass_on(&keeper.peers, &caller, request, MAX_MESSAGE_BYTES).await?);
+        return Ok(relay::pass_on(&keeper.relay, &caller, request, MAX_MESSAGE_BYTES).await?);
     };
     let answer = async {
         let Ok(response) = office.routes.clone().oneshot(request).await;

@@ -99,7 +99,7 @@ impl Shelf {
         let revocations = Revocations::default();
         let routes = revocations.guard(routes::all(shared.clone()));
         tokio::select! {
-            never = listener::serve(listener, tls, revocations.gate.clone(), routes) => match never {},
+            never = listener::serve(listener, tls, revocations.gate.clone(), routes, None) => match never {},
             never = revocations.follow(&keepers) => match never {},
             never = announce(keepers.clone(), address) => match never {},
             never = shared.disk.keep_trying() => match never {},

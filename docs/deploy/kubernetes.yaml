@@ -15,6 +15,7 @@ spec:
       labels: { app: tidelock-worker }
       annotations: { prometheus.io/scrape: "true", prometheus.io/port: "9464" }
     spec:
+      terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
       shareProcessNamespace: true # So that the guests of a run that was ended get reaped.
       securityContext: { fsGroup: 65534 }
@@ -22,7 +23,7 @@ spec:
         - name: worker
           image: YOUR_REGISTRY/tidelock
           command: [tidelock, worker, --fleet=/plan/worker.json]
-          args: [--jobs=1, --cache=/cache, "--metrics=0.0.0.0:9464"]
+          args: [--jobs=1, --drain=100s, --cache=/cache, "--metrics=0.0.0.0:9464"]
           env: [{ name: XDG_STATE_HOME, value: /cache }] # for its receipts
           ports: [{ name: metrics, containerPort: 9464 }]
           resources:

@@ -2,6 +2,7 @@
 //! workers' progress and never to the clock, so that a slow machine runs the same test.
 
 mod cluster;
+mod installing;
 mod network;
 mod rig;
 mod security;

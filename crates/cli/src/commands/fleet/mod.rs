@@ -1,6 +1,7 @@
 //! `tidelock fleet`, with a module for each subcommand.
 
 mod gauges;
+mod install;
 mod keeper;
 mod mending;
 mod page;
@@ -24,6 +25,7 @@ use crate::error::{Error, Exit, Result};
 #[derive(clap::Subcommand)]
 pub enum FleetCommand {
     Plan(plan::Plan),
+    Install(install::Install),
     Keeper(keeper::Keeper),
     Shelf(shelf::Shelf),
     Status(status::Status),
@@ -36,6 +38,7 @@ impl FleetCommand {
     pub fn execute(self) -> Result<Exit> {
         match self {
             Self::Plan(command) => command.execute(),
+            Self::Install(command) => command.execute(),
             Self::Keeper(command) => command.execute(),
             Self::Shelf(command) => command.execute(),
             Self::Status(command) => command.execute(),

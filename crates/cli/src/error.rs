@@ -36,7 +36,7 @@ impl From<Status> for Exit {
 
 #[derive(Debug)]
 pub struct Error {
-    exit: Exit,
+    pub exit: Exit,
     message: String,
     help: Option<String>,
     is_closed_pipe: bool,

@@ -24,6 +24,8 @@ pub const DEFAULT_TRIES: usize = 1000;
 const FEW_HOSTS: usize = 64;
 /// Chaos is written out as faults if it made no more strikes than this. Otherwise it stays chaos.
 const MAX_STRIKES: usize = 20_000;
+/// Screens take two more runs to check, which a budget for fewer runs than this doesn't repay.
+const MIN_RUNS_FOR_SCREENS: u32 = 8;
 const LISTED_HOSTS: usize = 20;
 
 pub struct Shrinking<'a> {
@@ -59,6 +61,36 @@ impl<'a> Shrinking<'a> {
 
     /// `core_time` includes the run that [`Self::store`] then makes.
     pub fn search(&self, tries: usize, core_time: Option<Duration>) -> Result<Found> {
+        let run_cost = cost_of(self.case.run.folder()).unwrap_or_default();
+        let has_time = core_time.is_none_or(|time| time / MIN_RUNS_FOR_SCREENS >= run_cost);
+        if has_time && self.case.suits_screens(self.scratch.path())? {
+            note("note: the candidates are screened, and the result is made exactly");
+            match self.search_with(tries, core_time, true) {
+                Ok(found) if found.stopped_by.is_some() || self.is_confirmed(&found)? => {
+                    return Ok(found);
+                }
+                Err(error) if error.exit != Exit::Failed => return Err(error),
+                _ => note(
+                    "warning: screens and exact runs disagree, so the search begins again with exact runs",
+                ),
+            }
+        }
+        self.search_with(tries, core_time, false)
+    }
+
+    /// Whether what screens have `found` fails in an exact run too.
+    fn is_confirmed(&self, found: &Found) -> Result<bool> {
+        let folder = tempfile::tempdir_in(self.scratch.path())?;
+        let exact = self.case.run_variant(&found.shrunk.scenario, &folder.path().join("exact"))?;
+        Ok(exact.manifest.verdict.signatures().contains(&self.case.failure.signature))
+    }
+
+    fn search_with(
+        &self,
+        tries: usize,
+        core_time: Option<Duration>,
+        screens: bool,
+    ) -> Result<Found> {
         let (case, signature) = (self.case, &self.case.failure.signature);
         let spent = &|| self.clock.recent();
         let budget = Budget { core_time: core_time.unwrap_or(Duration::MAX), spent };
@@ -78,7 +110,7 @@ impl<'a> Shrinking<'a> {
         };
         keep(&whole, 0);
         let limits = Limits { tries, budget, run_cost: cost_of(run.folder()).unwrap_or_default() };
-        let found = case.launch(self.scratch.path(), whole.hosts.len(), |launcher| {
+        let found = case.launch_as(self.scratch.path(), whole.hosts.len(), screens, |launcher| {
             let mut search = Search::new(whole.clone(), run, signature, launcher, limits, &keep)
                 .map_err(|error| Error::caused_by(Exit::NoResult, &error))?;
             match search.run().err() {
@@ -105,7 +137,7 @@ impl<'a> Shrinking<'a> {
         })?;
         let small = small.map_err(|error| Error::caused_by(Exit::NoResult, &error))?;
         let Some(small) = small else { return Ok(None) };
-        let folder = self.scratch.path().join("small");
+        let folder = tempfile::tempdir_in(self.scratch.path())?.keep().join("small");
         case.run_variant(&small.text(), &folder)?;
         let run = Run::open(&folder)?;
         note(format_args!(

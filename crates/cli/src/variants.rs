@@ -6,15 +6,17 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use tempfile::tempdir_in;
+use tidelock_engine::Error::Interrupted;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Source;
 use tidelock_protocol::Instant;
 use tidelock_runner::{
-    Attempt, Finished, Options, PackMode, Recipe, Recording, Snapshots, source_of,
+    Attempt, Finished, Options, PackMode, Recipe, Recording, Snapshots, screens_pay, source_of,
 };
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::{Cast, Launcher, Manner};
-use tidelock_trace::{Durability, FORMAT, Failure, Manifest, Run};
+use tidelock_trace::{Detail, Durability, FORMAT, Failure, Manifest, Run};
 use tidelock_untrusted::Escaped;
 
 use crate::checkers::Checkers;
@@ -146,11 +148,45 @@ impl Case {
         run_variant(&self.run, text, self.checkers, out, Options::default(), &Manner::default())
     }
 
+    /// Whether screens would make variants cheaper, and one of the run itself gets its digest.
+    pub fn suits_screens(&self, scratch: &Path) -> Result<bool> {
+        let (manifest, Recipe { scenario, seed, .. }) = (self.run.manifest(), &self.recipe);
+        if !screens_pay(self.run.folder(), manifest) {
+            return Ok(false);
+        }
+        let source = provenance::source(manifest, &self.recipe)?;
+        let source = for_this_build(source, self.run.folder(), manifest, &self.recipe)?;
+        let (attempt, folder) = (Attempt::new(scenario, *seed, source)?, tempdir_in(scratch)?);
+        let (detail, durability) = (Detail::DigestOnly, Durability::Scratch);
+        let workers = self.jobs.map(|jobs| scenario.host_count().clamp(1, jobs.get()));
+        let options =
+            Options { is_screen: true, workers, detail, durability, ..Options::default() };
+        let out = folder.path().join("screen");
+        let screen = attempt::watched(scenario.stop_time(), |watch| {
+            match attempt.run(&out, options, watch) {
+                Err(error @ tidelock_runner::Error::Engine(Interrupted)) => Err(error),
+                screen => Ok(screen.ok()),
+            }
+        })?;
+        Ok(screen.is_some_and(|screen| screen.manifest.digest == manifest.digest))
+    }
+
     /// Gives `work` a way to run variants of about so many `hosts`.
     pub fn launch<T>(
         &self,
         scratch: &Path,
         hosts: usize,
+        work: impl FnOnce(Launcher<'_>) -> T,
+    ) -> Result<T> {
+        self.launch_as(scratch, hosts, false, work)
+    }
+
+    /// The same. If the runs `are_screens`, their generated code runs in place.
+    pub fn launch_as<T>(
+        &self,
+        scratch: &Path,
+        hosts: usize,
+        are_screens: bool,
         work: impl FnOnce(Launcher<'_>) -> T,
     ) -> Result<T> {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
@@ -161,6 +197,7 @@ impl Case {
             let mut command = Command::new("/proc/self/exe");
             command.args([CHILD_COMMAND, "--manner"]).arg(manner);
             command.args((hosts >= MIN_PACKED_HOSTS).then_some("--pack"));
+            command.args(are_screens.then_some("--screen"));
             command.args(is_trusted.then_some("--allow-checkers"));
             command.arg("--").args([original, scenario, out]);
             command
@@ -184,6 +221,9 @@ pub struct Child {
     // journal/packing.md.
     #[arg(long)]
     pack: bool,
+    // Internal: `Options::is_screen` says what it gains, and why it is otherwise off.
+    #[arg(long)]
+    screen: bool,
     #[command(flatten)]
     checkers: Checkers,
 }
@@ -202,7 +242,9 @@ impl Child {
             false => PackMode::Never,
         };
         let until = manner.until.unwrap_or(Instant::NEVER);
-        let options = Options { workers, durability, pack_mode, until, ..Options::default() };
+        let is_screen = self.screen;
+        let options =
+            Options { workers, durability, pack_mode, until, is_screen, ..Options::default() };
         run_variant(&original, &text, self.checkers, &self.out, options, &manner)
             .map(|_| Exit::Passed)
     }

@@ -45,11 +45,14 @@ pub enum Cost {
     TranslatedBlocks,
     /// Pages that a process has given up for [an equal one](crate::merging) of another host's.
     MergedPages,
+    /// The watchdog's ticks that have found a translation being run or made.
+    TranslatorTicks,
 }
 
 impl Cost {
     /// As in `stats.json`.
-    pub const NAMES: [&str; 4] = ["traps", "faults", "translated_blocks", "merged_pages"];
+    pub const NAMES: [&str; 5] =
+        ["traps", "faults", "translated_blocks", "merged_pages", "translator_ticks"];
 }
 
 /// A count for each [`Cost`]. A run has several, so that its processors seldom share one.

@@ -94,7 +94,7 @@ pub fn unpackable_in(run: &Path) -> Option<BTreeSet<HostKind>> {
     serde_json::from_value(read_stats(run)?.get_mut(UNPACKABLE)?.take()).ok()
 }
 
-fn read_stats(run: &Path) -> Option<serde_json::Value> {
+pub(crate) fn read_stats(run: &Path) -> Option<serde_json::Value> {
     let text = Directory::open(run).ok()?.read(tidelock_trace::layout::STATS).ok()?;
     serde_json::from_slice(&text).ok()
 }

@@ -2,6 +2,7 @@
 //! judges the result, and publishes it with all that is needed to run it again.
 
 mod addresses;
+mod advice;
 mod alone;
 mod arrivals;
 mod attempt;
@@ -46,6 +47,7 @@ mod warm_state;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
+pub use crate::advice::{Pace, Saving, screens_pay};
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::attempt::{Attempt, Finished};
 pub use crate::bundle::Bundled;
@@ -54,6 +56,7 @@ pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::checks::room as checkers_room;
 pub use crate::claims::false_claim;
+pub use crate::controls::Precedents;
 pub use crate::costs::{cost_of, packing_pays};
 pub use crate::coverage::CoverageRunner;
 pub use crate::excerpt::Recording;
@@ -64,7 +67,7 @@ pub use crate::moments::{MAX_MOMENTS, Moment, attached_moments, moments_of};
 pub use crate::options::Options;
 pub use crate::packing::PackMode;
 pub use crate::profile::{Activity, Cost, Profile, own_cpu};
-pub use crate::readiness::{Pace, Readiness};
+pub use crate::readiness::Readiness;
 pub use crate::recipe::Recipe;
 pub use crate::shell::{Shell, ShellCommand, ShellEnd, User};
 pub use crate::snapshots::{Snapshots, snapshot_cache};

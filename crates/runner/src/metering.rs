@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
 use serde::{Deserialize, Serialize};
-use tidelock_engine::{HostKind, kind_of};
+use tidelock_engine::{HostKind, Options, kind_of};
 use tidelock_protocol::Instant;
 use tidelock_protocol::counted::{Metering, Onset, WORK_PERIOD, start_of_period};
 use tidelock_protocol::world::World;
@@ -63,7 +63,7 @@ impl Hints {
         &self,
         world: World<'_>,
         original: Option<&Settings>,
-        is_disturbed: bool,
+        Options { is_disturbed, runs_code_in_place, .. }: Options,
     ) -> Option<Vec<u8>> {
         let original =
             original.filter(|found| !found.counted.is_empty() || !found.watched.is_empty());
@@ -87,7 +87,8 @@ impl Hints {
                 onset.map(|onset| start_of_period(onset.at, WORK_PERIOD)),
                 is_drawn.then_some(Instant::ZERO),
             ];
-            if let Some(start) = starts.into_iter().flatten().min() {
+            if let Some(start) = starts.into_iter().flatten().min().filter(|_| !runs_code_in_place)
+            {
                 plan.metering = Metering::From(start);
             }
         }))

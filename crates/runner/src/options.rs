@@ -1,14 +1,14 @@
 //! The choices of how a run is computed and stored.
 
-use tidelock_engine::MANY_HOSTS;
 use tidelock_engine::memory::Census;
+use tidelock_engine::{MANY_HOSTS, can_trap_cpuid};
 use tidelock_protocol::Instant;
 use tidelock_scenario::Scenario;
 use tidelock_trace::{Detail, Durability};
 
 use crate::PackMode;
 
-/// How to compute a run. None of it changes the digest.
+/// How to compute a run. Only a screen can have another digest.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// By default one for each processor, or for each host if those are fewer.
@@ -26,6 +26,10 @@ pub struct Options {
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
+    /// Whether the run is only a *screen*, whose generated code may run in place and unmetered. That halves the
+    /// cost of Java, Erlang and Node.js. It is off because an instruction such as `rdrand` then shows the real
+    /// machine. Turn it on where an exact run confirms whatever is reported. See journal/screening.md.
+    pub is_screen: bool,
     pub is_profiled: bool,
     pub is_disturbed: bool,
     /// Whether the run has been made before, and so is known to fit its `memory_budget`.
@@ -59,7 +63,8 @@ impl Options {
             follows_output: false,
             uses_fast_path: self.uses_fast_path,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
-            runs_code_in_place: false,
+            // A JVM's generated code asks `cpuid` what it may use.
+            runs_code_in_place: self.is_screen && self.uses_cpuid_faulting && can_trap_cpuid(),
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,
             weighs_packing: self.pack_mode == PackMode::Auto && hosts >= MANY_HOSTS,
@@ -89,6 +94,7 @@ impl Default for Options {
             keeps_payloads: false,
             uses_fast_path: true,
             uses_cpuid_faulting: true,
+            is_screen: false,
             is_profiled: false,
             is_disturbed: false,
             is_replay: false,

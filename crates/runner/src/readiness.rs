@@ -1,23 +1,20 @@
-//! Finds the time that `--fork-at ready` stands for, by running a scenario until then, and tells when a fork would pay.
+//! Finds the time that `--fork-at ready` stands for, by running a scenario until then.
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::time::Duration;
 
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::record::State;
 use tidelock_protocol::world::lifecycle::{Barrier, Collection, Effect, Lifecycle};
 use tidelock_protocol::world::{HostFault, World};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_scenario::{Scenario, Start};
-use tidelock_trace::{Detail, Durability, Outcome};
+use tidelock_scenario::Start;
+use tidelock_trace::{Detail, Durability};
 
 use crate::{Attempt, Finished, Options, Result};
 
 /// No barrier of a scenario has this number.
 const ALL_READY: Barrier = Barrier { id: u32::MAX, collector: HostId(0) };
-/// A shorter start may cost little more than restoring a snapshot does.
-const MIN_START: Duration = Duration::from_millis(300);
 
 pub enum Readiness {
     /// The first instant after the last process has become ready, and what the run did until then.
@@ -28,7 +25,7 @@ pub enum Readiness {
 }
 
 /// The processes that `faults_after` names, or else all that have a `ready`, each by its host and its place.
-fn awaited(world: World<'_>) -> Vec<(HostId, u32)> {
+pub(crate) fn awaited(world: World<'_>) -> Vec<(HostId, u32)> {
     let plans = Vec::from_iter(world.hosts().map(|host| (host, world.plan(host))));
     let mut collections = plans.iter().flat_map(|(_, plan)| &plan.collections);
     let of_faults = collections.find(|collection| collection.effect == Effect::BeginFaults);
@@ -72,7 +69,7 @@ impl Attempt<'_> {
     }
 }
 
-fn readiness_in(run: &Finished, awaited: &[(HostId, u32)]) -> Readiness {
+pub(crate) fn readiness_in(run: &Finished, awaited: &[(HostId, u32)]) -> Readiness {
     let mut last = None;
     for (host, place) in awaited {
         let mut states = run.hosts[host.index()].states.get(place).into_iter().flatten();
@@ -84,7 +81,7 @@ fn readiness_in(run: &Finished, awaited: &[(HostId, u32)]) -> Readiness {
     last.map_or(Readiness::NothingToAwait, |at| Readiness::At(at, start_of(run)))
 }
 
-fn start_of(run: &Finished) -> Start {
+pub(crate) fn start_of(run: &Finished) -> Start {
     let mut start = Start::default();
     for (id, host) in (0..).map(HostId).zip(&run.hosts) {
         for process in &host.processes {
@@ -99,46 +96,4 @@ fn start_of(run: &Finished) -> Start {
     let strikes = run.hosts.iter().flat_map(|host| &host.strikes);
     let harms = strikes.filter(|(_, strike)| strike.fault != HostFault::Sync);
     Start { first_strike: harms.map(|&(at, _)| at).min(), ..start }
-}
-
-/// How long a run takes to come to each virtual time.
-pub struct Pace {
-    awaited: Vec<(HostId, u32)>,
-    began: std::time::Instant,
-    reached: Vec<(Instant, Duration)>,
-}
-
-impl Pace {
-    /// Call it just before `attempt` is run.
-    pub fn of(attempt: &Attempt<'_>) -> Self {
-        Self {
-            awaited: awaited(attempt.resolved.world()),
-            began: std::time::Instant::now(),
-            reached: Vec::new(),
-        }
-    }
-
-    pub fn note(&mut self, at: Instant) {
-        self.reached.push((at, self.began.elapsed()));
-    }
-
-    /// Returns what to tell the user, if a fork that shares only the start would have spared most of the `run`.
-    pub fn advice(&self, scenario: &Scenario, run: &Finished) -> Option<String> {
-        let (at, word) = match readiness_in(run, &self.awaited) {
-            Readiness::At(at, start) => scenario.harmless_fork(&start, Some(at))?,
-            Readiness::NothingToAwait => scenario.harmless_fork(&start_of(run), None)?,
-            Readiness::Never(_) => return None,
-        };
-        let &(_, start) = self.reached.iter().rfind(|&&(reached, _)| reached < at)?;
-        let percent = 100.0 * start.div_duration_f64(self.began.elapsed());
-        let is_typical = run.manifest.verdict.outcome == Outcome::Passed && run.restarts.is_empty();
-        (scenario.fork().is_none() && is_typical && start >= MIN_START && percent >= 50.0).then(
-            || {
-                format!(
-                    "the start takes {percent:.0}% of a run; unless you are testing the start, \
-                 `--fork-at {word}` with a new store makes it only once"
-                )
-            },
-        )
-    }
 }

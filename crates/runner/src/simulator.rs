@@ -52,9 +52,10 @@ impl Simulator<'_> {
         let (tap, excerpt) = (record.as_ref().map(|record| record as _), self.part.plays);
         let observers = Observers { echo, tap, excerpt, ..Observers::default() };
         let simulated = self.simulate(table, detail, observers, self.options)?;
-        self.plan
-            .hints
-            .age(World::new(table).expect("the builder wrote it"), &simulated.draft.hosts);
+        if !self.options.runs_code_in_place {
+            let world = World::new(table).expect("the builder wrote it");
+            self.plan.hints.age(world, &simulated.draft.hosts);
+        }
         Ok(simulated)
     }
 
@@ -114,6 +115,11 @@ impl Simulator<'_> {
         if !matches!(change, Change::RestoreSaved) {
             self.restarts.push(change.to_string());
         }
+        // A long stretch or a counted host has the rest of a screen translated, and its controls too.
+        if matches!(change, Change::Meter { .. }) && self.options.runs_code_in_place {
+            self.options.runs_code_in_place = false;
+            return Ok(());
+        }
         Ok(self.plan.apply(change, World::new(table).expect("the builder wrote it"))?)
     }
 
@@ -124,6 +130,7 @@ impl Simulator<'_> {
         observers: Observers<'_>,
         mut options: tidelock_engine::Options,
     ) -> Result<Attempted<Simulated>> {
+        options.runs_code_in_place &= self.options.runs_code_in_place;
         // What an observer has been shown can't be taken back.
         options.starts_early &= self.plan.starts_early
             && !options.follows_output
@@ -132,10 +139,8 @@ impl Simulator<'_> {
         let world = World::new(table).expect("the builder wrote it");
         let writer = Writer::with_detail(self.out, table, detail)?;
         let profiler = options.is_profiled.then(Profiler::start);
-        let (asked_before, hinted) = (
-            self.inputs.listing(),
-            self.plan.hints.mark(world, self.plan.findings, options.is_disturbed),
-        );
+        let (asked_before, hinted) =
+            (self.inputs.listing(), self.plan.hints.mark(world, self.plan.findings, options));
         let outcome = tidelock_engine::run(
             hinted.as_deref().unwrap_or(table),
             self.inputs,

@@ -44,6 +44,15 @@ pub fn count_many(cost: Cost, times: u64) {
     tally.0[cost as usize].fetch_add(times, Relaxed);
 }
 
+/// The watchdog has had so many `ticks`, of which the last has found these `registers`.
+pub fn count_ticks(registers: &Registers, ticks: u32) {
+    if matches!(activity(registers), Activity::Translation) {
+        for _ in 0..ticks {
+            count(Cost::TranslatorTicks);
+        }
+    }
+}
+
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {
     let mut registers = &context.registers;
     if registers.rip == watchdog::on_tick as *const () as u64 {

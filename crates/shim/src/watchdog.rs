@@ -139,6 +139,7 @@ pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext
     let is_tick = missed_ticks::take_due_tick() || info.code != SI_USER as i32;
     let (charged, missed) = (u32::from(is_tick), missed_ticks::take());
     let ticks @ 1.. = charged + missed else { return };
+    crate::profiler::count_ticks(&context.registers, ticks);
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);

@@ -57,6 +57,22 @@ fn workers_screen_seeds_and_later_finish_them() {
 }
 
 #[test]
+fn a_screen_that_disagrees_on_a_worker_has_all_screened_passes_made_again() {
+    let bench = Bench::with_program("compiler");
+    bench.write("s.yaml", tidelock_tests::alone("./compiler", "may-fail-exactly"));
+    bench.tidelock("sweep s.yaml --seeds 2..25 --store .tidelock-exact").expect(1);
+    let failed = |results| {
+        let lines = by_seed(&results).into_iter().filter(|(_, line)| line["outcome"] == "failed");
+        Vec::from_iter(lines.map(|(seed, line)| (seed, line["digest"].clone())))
+    };
+    let exact = failed(bench.tidelock("results .tidelock-exact --json"));
+    let rig = Rig::with(bench);
+    let _workers = ["one", "two"].map(|name| rig.worker(name, ""));
+    end(rig.submit("sweep", "sweep s.yaml --store store --seeds 2..25 --screen --rerun-percent 50")).expect(1);
+    assert_eq!(failed(rig.fleet.as_reader("results store --json")), exact);
+}
+
+#[test]
 fn a_sweep_does_not_detach_before_it_knows_that_the_files_are_its_own() {
     let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/conf"));
     let sweep = |arguments| {

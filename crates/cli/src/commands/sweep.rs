@@ -54,10 +54,6 @@ pub struct Sweep {
     /// Keep no trace of a seed that passes. It is then screened, not finished
     #[arg(long)]
     keep_failing_only: bool,
-    /// How many of the seeds to run twice, to see that the digests match. Unless it is 0, the first seed and
-    /// the first failure are among them
-    #[arg(long, value_name = "PERCENT", default_value_t = 1.0, value_parser = percent)]
-    rerun_percent: f64,
     // Gives those seeds another chance of a result. Off because such a seed may kill more workers.
     // Turn it on once the cause is mended. Gain not measured. See
     // journal/bugs/healthy-set-aside.md.
@@ -94,11 +90,6 @@ gave two digests, else with 3 if one was stopped, and else with 4 if one is left
 Examples:
   tidelock sweep relay.yaml --seeds 1..2000 --store relay.store --stop-at-first-failure
   tidelock sweep relay.yaml --seeds 1..2000 --store relay --fleet fleet.json";
-
-fn percent(text: &str) -> std::result::Result<f64, &'static str> {
-    let number = text.trim_end_matches('%').parse().ok();
-    number.filter(|number| (0.0..=100.0).contains(number)).ok_or("write a number from 0 to 100")
-}
 
 fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
     let sensible = Duration::from_secs(1)..=MAX_LEASE;
@@ -174,7 +165,7 @@ impl Sweep {
     }
 
     fn policy(&self) -> Policy {
-        let (rerun_percent, lease) = (self.rerun_percent, self.lease);
+        let (rerun_percent, lease) = (self.session.rerun_percent, self.lease);
         Policy {
             keeps_passing: !self.keep_failing_only && !self.session.screen,
             screens: self.session.screen,

@@ -36,11 +36,15 @@ pub struct SessionOptions {
     pub worker: WorkerOptions,
     #[command(flatten)]
     forking: Forking,
-    // Finds failing seeds at the least cost: journal/screening.md has the figures. Off because a pass is then no
-    // result. Turn it on if you want only the seeds that fail.
-    /// Only find the failing seeds: pack hosts with no second run, and keep no trace or digest of a pass
+    // Halves a seed of Java, Erlang or Node.js. Off because it can't be made sound, so a pass is no result.
+    // Turn it on if you want only the seeds that fail. See journal/screening.md.
+    /// Only find the failing seeds, at the least cost. Exact runs confirm those and a sample, and a pass leaves no trace or digest
     #[arg(long)]
     pub screen: bool,
+    /// How many of the seeds to run twice, to see that the digests match. Unless it is 0, the first seed and
+    /// the first failure are among them
+    #[arg(long, value_name = "PERCENT", default_value_t = 1.0, value_parser = percent)]
+    pub rerun_percent: f64,
     // As `run --payloads`. Off because the store then holds all the traffic of every seed. Turn it
     // on to read packets' contents. Gain not measured; no journal entry.
     /// Store packets' payloads, not only their hashes
@@ -52,6 +56,11 @@ pub struct SessionOptions {
     /// Show your files even to runs that only the store asks for, and upload what they read
     #[arg(long, requires = "scenario")]
     allow_files: bool,
+}
+
+fn percent(text: &str) -> std::result::Result<f64, &'static str> {
+    let number = text.trim_end_matches('%').parse().ok();
+    number.filter(|number| (0.0..=100.0).contains(number)).ok_or("write a number from 0 to 100")
 }
 
 /// An open store, for the length of one command.

@@ -110,6 +110,8 @@ impl<'a> Family<'a> {
         });
         let recorded =
             [options.keeps_payloads, options.records_only_events, options.shows_accesses];
+        // A screen may have seen the real machine, so no exact run may begin at its snapshot.
+        let manner = (manner, options.runs_code_in_place);
         let hash = xxh3_128(&encode(&(&*MACHINE, recorded, manner, past_of(world, Instant::ZERO))));
         Self { cache, world, hash }
     }

@@ -41,6 +41,15 @@ impl Kernel {
         self.executable_at(address).is_some_and(Mapping::is_all_generated)
     }
 
+    /// Whether the current process of a screen has generated code. To meter a few of its steps would translate much of
+    /// its runtime, which was a fifth of what Node.js cost.
+    #[cold]
+    pub(crate) fn runs_generated_code_in_place(&self) -> bool {
+        let mut mappings = self.spaces.memory(self.spaces.here()).iter();
+        self.platform.runs_code_in_place()
+            && mappings.any(|(_, mapping)| mapping.is_all_generated())
+    }
+
     pub fn is_generated(&self, address: u64) -> bool {
         self.generated_at(address).is_some()
     }

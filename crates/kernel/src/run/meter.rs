@@ -13,7 +13,7 @@
 //! - Otherwise the attempt begins again, with the host metered from the start of that period. The count is then exact.
 //!
 //! A screen [runs code in place](crate::Platform::runs_code_in_place), and meters no stretch. It begins again when
-//! one has lasted for [`LONG_IN_PLACE`].
+//! one has lasted as long as ordinary code takes to reach the limit.
 
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
@@ -35,8 +35,6 @@ use crate::prelude::*;
 use crate::process::backtrace;
 use crate::schedule::Call;
 
-/// The real time in which ordinary code does nearly the `WORK_LIMIT`.
-const LONG_IN_PLACE: Span = Span::from_millis(3_000);
 /// Catching so many native cycles takes about a second of real time, so they too have a host counted if they come
 /// within one [`PARKING_PERIOD`].
 const MAX_PARKINGS: u32 = 64;
@@ -215,6 +213,7 @@ impl Kernel {
         let reads = self.context().pace.count_read_in_row(rsp);
         if let Some(doubling) = Doubling::begin(self.tid(), reads)
             && self.doubling().is_none()
+            && !self.runs_generated_code_in_place()
             && self.execution() == Execution::Auto
             && !matches!(self.plan.metering, Metering::Known(_))
         {
@@ -257,8 +256,7 @@ impl Kernel {
             return false;
         }
         if self.platform.runs_code_in_place() {
-            self.stretch().in_place += tick * u64::from(ticks);
-            if self.stretch().in_place >= LONG_IN_PLACE {
+            if self.stretch().add_time_in_place(tick * u64::from(ticks)) {
                 self.platform.begin_again_metered(self.period());
             }
             return false;

@@ -9,6 +9,9 @@ use crate::prelude::*;
 /// certainly entered before the true limit.
 const MARGIN: u64 = 1 << 26;
 
+/// What ordinary code does on a quick processor. A screen goes by this, since it meters no stretch.
+const USUAL_WORK_A_NANOSECOND: u64 = 8;
+
 #[derive(Clone, Copy)]
 struct Limit {
     work: u64,
@@ -28,6 +31,8 @@ struct Count {
     /// one that Linux has charged, and a part of one that it has missed.
     native: u64,
     after_tick: u64,
+    /// In a screen: the real time of its ticks.
+    in_place: Span,
 }
 
 impl Count {
@@ -44,8 +49,6 @@ pub struct Stretch {
     step_at: Instant,
     step: Count,
     is_step_timed: bool,
-    /// In a screen: the real time of its ticks.
-    pub in_place: Span,
 }
 
 impl Stretch {
@@ -80,6 +83,13 @@ impl Stretch {
         if self.is_suspicious() && self.whole.native < OF_STRETCH.suspicious {
             self.whole.native += self.whole.after_tick;
         }
+    }
+
+    /// For a screen. Returns whether an exact run would likely be at its limit by now.
+    pub fn add_time_in_place(&mut self, time: Span) -> bool {
+        self.whole.in_place += time;
+        self.step.in_place += time;
+        self.any(|count, limit| count.in_place.as_nanos() * USUAL_WORK_A_NANOSECOND >= limit.work)
     }
 
     pub fn add_metered(&mut self, units: u64) {

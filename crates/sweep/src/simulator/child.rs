@@ -2,6 +2,7 @@
 //! other with it. A child makes one run at a time, and then waits for the next with its files still
 //! read and patched. A child whose run has failed is never used again.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::os::unix::process::ExitStatusExt;
@@ -15,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidelock_engine::machine::{cpu_of_tree, memory_kills};
 use tidelock_engine::memory::Census;
 use tidelock_inputs::Listing;
+use tidelock_runner::Saving;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
 use tokio::sync::Notify;
@@ -251,10 +253,7 @@ impl Child {
                 self.endings.read_until(b'\n', &mut line).await?;
                 match serde_json::from_slice(&line) {
                     Ok(Message::GuestsGone) => guests_gone.notify_one(),
-                    Ok(Message::Advice(advice)) => {
-                        static ONCE: std::sync::Once = std::sync::Once::new();
-                        ONCE.call_once(|| tracing::warn!("{advice}"));
-                    }
+                    Ok(Message::Advice(saving, text)) => advise(saving, &text),
                     Ok(Message::Ended(ending, cpu)) => {
                         return io::Result::Ok(Some((ending, Some(cpu))));
                     }
@@ -309,4 +308,11 @@ fn command(spec: &RunSpec) -> Command {
     }
     command.env("RAYON_NUM_THREADS", spec.width.most().to_string());
     command
+}
+
+fn advise(saving: Saving, text: &str) {
+    static TOLD: Mutex<BTreeSet<Saving>> = Mutex::new(BTreeSet::new());
+    if TOLD.lock().unwrap_or_else(PoisonError::into_inner).insert(saving) {
+        tracing::warn!("{text}");
+    }
 }

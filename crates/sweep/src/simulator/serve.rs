@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_engine::Error::NeedsProcesses;
 use tidelock_engine::{reaped_cpu, unclaimed_processors};
 use tidelock_inputs::{ContentFolder, Listing, Source};
-use tidelock_runner::{Attempt, Options, Pace, WarmState, own_cpu, source_of};
+use tidelock_runner::{Attempt, Options, Pace, Precedents, Saving, WarmState, own_cpu, source_of};
 use tidelock_scenario::{Branch, Scenario};
 use tidelock_trace::{Detail, Durability};
 
@@ -35,8 +35,8 @@ pub(super) struct Request<O> {
 pub(super) enum Message {
     /// A run on several workers needs them no more, nor its process ids.
     GuestsGone,
-    /// Something for the user, who is told once.
-    Advice(String),
+    /// The user is told once of each kind.
+    Advice(Saving, String),
     /// With all the processor time that the child and its own children have used since its last run.
     Ended(Ending, Duration),
 }
@@ -58,6 +58,10 @@ struct Server {
     /// Made from the listing and the setting.
     source: Option<Source>,
     warm_state: WarmState,
+    /// Whether the last run had one. A screen of the next would then likely have to begin again.
+    has_counted_host: bool,
+    /// Of the hunts' screens of this definition.
+    precedents: Precedents,
 }
 
 /// What follows from the definition, and from where the run spec says that its files are.
@@ -88,6 +92,9 @@ impl Server {
         let places = (spec.contents.clone(), spec.origin.clone());
         self.setting.take_if(|setting| definition.is_some() || setting.places != places);
         self.source.take_if(|_| listing.is_some() || self.setting.is_none());
+        if definition.is_some() {
+            self.precedents = Precedents::default();
+        }
         self.definition = definition.unwrap_or_else(|| self.definition.clone());
         self.listing = listing.unwrap_or_else(|| self.listing.clone());
         RunSpec { definition: self.definition.clone(), listing: self.listing.clone(), ..spec }
@@ -116,6 +123,8 @@ impl Server {
                 Keep::Digest => Detail::DigestOnly,
                 Keep::Verdict => Detail::VerdictOnly,
             },
+            // Running in place may be what has left a first try with no result.
+            is_screen: keep != Keep::Trace && !is_cold && !self.has_counted_host,
             moments_since: is_hunted.then(|| spec.run.own_since(&spec.definition)),
             lists_checkers_inputs: self.allows_checkers && spec.skips_checkers,
             durability: Durability::Scratch,
@@ -125,6 +134,7 @@ impl Server {
         let make_way = || _ = Message::GuestsGone.send();
         let attempt =
             if spec.width.most() > 1 { attempt.on_guests_gone(&make_way) } else { attempt };
+        let attempt = if is_hunted { attempt.with_precedents(&self.precedents) } else { attempt };
         let mut pace = gives_advice.then(|| Pace::of(&attempt));
         let snapshots = snapshots_of(&spec.run, &spec.definition).filter(|_| !is_cold);
         let attempt = snapshots.into_iter().fold(attempt, Attempt::with_snapshots);
@@ -135,8 +145,11 @@ impl Server {
         let run = attempt
             .run_warm(&mut self.warm_state, &spec.out, options, &mut go_on)
             .map_err(of_run)?;
-        if let Some(advice) = pace.and_then(|pace| pace.advice(&setting.scenario, &run)) {
-            _ = Message::Advice(advice).send();
+        self.has_counted_host = !run.manifest.settings.counted.is_empty();
+        for (saving, text) in
+            pace.iter().flat_map(|pace| pace.advice(&setting.scenario, &run, &spec.out))
+        {
+            _ = Message::Advice(saving, text).send();
         }
         Ok(())
     }

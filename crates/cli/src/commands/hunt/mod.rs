@@ -222,7 +222,7 @@ impl Hunt {
         Policy {
             keeps_passing: !screens,
             screens,
-            rerun_percent: 1.0,
+            rerun_percent: self.session.rerun_percent,
             lease,
             notes_moments: true,
             ..Policy::default()

@@ -44,3 +44,14 @@ fn no_call_or_return_of_generated_code_shows_its_translation() {
     bench.run(&counted(&scenario), "counted", "").expect(0);
     assert_eq!(bench.output("counted", "host", "stdout"), on_linux);
 }
+
+#[test]
+fn a_store_to_code_costs_only_the_block_that_it_changes() {
+    for way in ["own", "alias"] {
+        let bench = Bench::with_program("patcher");
+        bench.run(&alone("./patcher", way), "run", "--no-pack").expect(0);
+        assert_eq!(bench.output("run", "host", "stdout"), "25050\n");
+        let blocks = count(&bench, "translated_blocks");
+        assert!((200..500).contains(&blocks), "{way}: {blocks} blocks");
+    }
+}

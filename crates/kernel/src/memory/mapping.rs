@@ -282,6 +282,9 @@ impl Mapping {
     /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
     /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
     pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
+        if let Some(extent) = self.extent() {
+            extent.end_alias_epoch();
+        }
         let (end, protection) = (self.end_of_source(&pages), self.real_protection(platform));
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));

@@ -36,6 +36,8 @@ pub struct Extent {
     spiller: Rc<Spiller>,
     /// Whether a private mapping may be running a copy of this file's code, which no write reaches.
     pub is_code_copied: Cell<bool>,
+    /// The epoch to end when its bytes can change in a new way, if some of its code is [watched](crate::Kernel::sole_alias).
+    pub alias_epoch: Cell<Option<Rc<Cell<u64>>>>,
     pub loans: RefCell<Loans>,
     /// The offsets that count against a container's limit, if it is shared memory.
     pub charged: RefCell<rangemap::RangeSet<u64>>,
@@ -76,7 +78,7 @@ impl MemoryFile {
             self.spiller.platform.give_up("the host has created too many files");
         }
         let (start, bytes) = (first * Extent::BYTES, count * Extent::BYTES);
-        let (is_code_copied, loans) = Default::default();
+        let (is_code_copied, alias_epoch, loans) = Default::default();
         let spiller = self.spiller.clone();
         let contents = Rc::new(RefCell::new(Contents::new(
             spiller.clone(),
@@ -89,6 +91,7 @@ impl MemoryFile {
             contents,
             spiller,
             is_code_copied,
+            alias_epoch,
             loans,
             charged: RefCell::default(),
         })
@@ -127,7 +130,16 @@ impl Extent {
     }
 
     pub fn write(self: &Rc<Self>, offset: u64, from: &[u8]) {
+        self.end_alias_epoch();
         self.change(|contents| contents.write(offset, from));
+    }
+
+    /// Comes before each change by the kernel, and before each new mapping.
+    #[inline]
+    pub fn end_alias_epoch(&self) {
+        if let Some(epoch) = self.alias_epoch.take() {
+            epoch.update(|epoch| epoch + 1);
+        }
     }
 
     /// These bytes may take memory from now on.
@@ -169,6 +181,7 @@ impl Extent {
     }
 
     pub fn erase(self: &Rc<Self>, bytes: Range<u64>) {
+        self.end_alias_epoch();
         self.loans.borrow_mut().end(bytes.start..page_down(bytes.end));
         self.change(|contents| contents.erase(bytes.clone()));
         // A mapping can fill the hole again, unseen.

@@ -139,6 +139,7 @@ pub fn all() -> Vec<Case> {
     cases.extend(commands("large", &large, 2));
     cases.extend(main_job());
     cases.extend(super::hunts::all());
+    cases.extend(super::translator::all());
     cases
 }
 

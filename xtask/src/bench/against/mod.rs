@@ -3,6 +3,7 @@
 mod cases;
 mod hunts;
 mod stand;
+mod translator;
 
 use std::path::Path;
 

@@ -1,0 +1,71 @@
+# Lean translations
+
+**Problem.** An exact run of a JVM, Erlang or Node.js spent two thirds of its CPU in the translator, and each Tor translated 4,900 blocks of which three had to be.
+A native guest's translations were those of a counted one: they counted at every call, return and loop, though the count matters only while the guest is
+[metered](past-work.md). They made no real calls, every entry into the middle of a block translated its rest again, and a store to a page killed all its blocks.
+
+**Method.** The machine was a Zen 4 guest with a load of 40 to 150, on which two runs of one build differ by 20%. So all variants of a table ran at once on one processor,
+which repeats to about 1%. The servers are those of `bench/servers`, with `execution: native` unless a table says otherwise. The shim had no link-time optimisation, which
+makes the simulated kernel twice as dear and each share closer to 1. Every variant had the same digest.
+
+## Which code of a file is translated
+
+A stay in the cache began with a fault, and lasted for an amount of work that grew with the faults. Now a fault *pays* for blocks that could run in place, and a stay ends at the first that
+isn't paid for. A prototype let 256 faults buy a whole page. A block has no special case for an instruction's neighbours, and the same rule serves generated code.
+
+| faults for a block | the old rule | 8 | 32 | 128 | never |
+|---|---|---|---|---|---|
+| blocks of a TLS client and its server | 17,022 | 1,833 | 633 | 189 | 9 |
+| their faults | 7,404 | 16,366 | 20,214 | 23,369 | 23,643 |
+
+The price is 64. It can't be infinite, since a hot loop through a page in doubt would fault in each round. Generated code keeps calling its runtime, so its faults pay more:
+
+| blocks for a fault | 1 | 4 | 8 | 16 | all |
+|---|---|---|---|---|---|
+| one Node.js server: CPU, blocks | 1.00, 11,300 | 0.99, 17,900 (for 3) | 1.00, 26,000 | | 1.02, 32,700 |
+| six Node.js peers: CPU, faults | 1.00, 115,000 | 0.93, 82,000 | | 0.94, 53,000 | |
+
+It is 4. I had expected long runs of a runtime's own code in the cache to matter, and planned a second counter for them. Translating all of it costs 2%, so there is none.
+
+## No counts
+
+A lean block counts nothing, so a tick must end the stay. Each instruction's translation begins with a mark, and a tick that lands on one, or among copied instructions, gives the guest its own
+`rip`. If the last tick is still waiting, the thread is single-stepped to such a place, which takes at most some twenty steps. A loop of nothing but `push; ret` is parked in that way.
+
+A prototype kept counts in loops only. It couldn't meter, and missed loops of indirect jumps. A count that serves both would have changed when hosts are counted.
+So a cache holds both kinds of block, and metering translates what it runs a second time. With metering after 20 ms that was a fifth of Java's CPU; [the higher limit](work-limit.md) ends that.
+
+| CPU, against all of it | Node.js | Java | Erlang |
+|---|---|---|---|
+| the translations that count | 1.25 | 1.14 | 1.15 |
+| without real calls and returns | 1.08 | 1.05 | 1.04 |
+| without entries into the middle of a block | 1.05 | 1.05 | 1.03 |
+| with the jump table indexed by the lowest bits, which aligned functions share | 1.05 | 1.03 | 1.02 |
+| with 4 branches in a block, not 16 | 1.01 | 1.01 | 1.00 |
+
+The branch `tried/translator-switches` has a switch for each. The real `ret` pops its address from the table of returns, and not from the guest's stack as in the prototype, where
+a return from a read-only stack would have faulted.
+
+## Erlang's second mapping
+
+[An earlier entry](in-place.md) left this, since every other way to the bytes must end the watch. Those ways all pass through the kernel, so one counter does it: a fork, a new mapping of the file, or a write or an
+erasure by a call changes it, and the translator looks at it before each entry. The kernel need not visit the process that watches. Erlang takes 0.92 of the CPU and half the blocks.
+I had expected its early fork to leave some pages comparing themselves. No sample landed in a comparison.
+
+## What gave little or nothing
+
+| CPU, against none of it | Node.js | Java | Erlang | |
+|---|---|---|---|---|
+| a block's own branches linked at once | 1.00 | 0.99 | | kept, since it needs no exits for them |
+| blocks that run on past a jump to where a branch leads | 1.01 | 1.03 | | `tried/translator-longer-blocks` |
+| a memo of the entries after syscalls | 1.00 | 1.01 | | the same. `Cache::find` was the shim's top symbol, but its misses only moved |
+| `loop` in place of `jrcxz`, so that a hit takes no branch: in landing pads | 1.00 | 1.01 | 1.00 | `tried/translator-branches-and-huge-pages`. It is slow on Intel's processors |
+| the same in returns | 0.97 | 1.01 | 0.98 | the same |
+| each return written out in full | 0.98 | 1.01 | 1.01 | the same |
+| no store of the last branch's address | 0.96 | 1.00 | 0.99 | the same. A bad `ret` would fault at the wrong address |
+| huge pages for the cache | 0.96 | 0.97 | 0.97 | the same. It takes 4 MiB for each process |
+| huge pages for the guest's heap | 1.00 | 0.97 | 1.00 | the same |
+
+Huge pages first seemed to give nothing, as they had in the prototype. Guests run with `PR_SET_THP_DISABLE`, so neither had any.
+
+RESULTS

@@ -68,4 +68,3 @@ I had expected its early fork to leave some pages comparing themselves. No sampl
 
 Huge pages first seemed to give nothing, as they had in the prototype. Guests run with `PR_SET_THP_DISABLE`, so neither had any.
 
-RESULTS

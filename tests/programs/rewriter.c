@@ -50,6 +50,12 @@ static void rewrite(const char *text) {
     if (is("read")) MUST(pipe(ends)), MUST(write(ends[1], text, 8)), MUST(read(ends[0], data, 8));
     if (is("pwrite")) MUST(pwrite(file, text, 8, 0));
     if (is("duplicate")) munmap(memcpy((char *)MUST(mremap(data, 0, PAGE, MREMAP_MAYMOVE)), text, 8), PAGE);
+    // Another private view runs too, and is gone before the store.
+    if (is("two-private")) {
+        char *other = view(CODE, MAP_PRIVATE);
+        if (*code) ((int (*)(void))code)(), ((int (*)(void))other)();
+        munmap(other, PAGE), memcpy(data, text, 8);
+    }
     if (is("third-view")) memcpy(text[1] % 2 ? data : third, text, 8);
     if (is("punched")) MUST(madvise(data, PAGE, MADV_REMOVE)), expect_zeros(), memcpy(data, text, 8);
     if (is("truncated")) MUST(ftruncate(file, 0)), MUST(ftruncate(file, PAGE)), expect_zeros(), memcpy(data, text, 8);
@@ -73,7 +79,7 @@ int main(int count, char **arguments) {
     if (is("helper")) start_helper();
     if (is("third-view")) third = view(DATA, MAP_SHARED);
     data = view(DATA, MAP_SHARED);
-    code = view(is("same-view") ? CODE | DATA : CODE, is("private") ? MAP_PRIVATE : MAP_SHARED);
+    code = view(is("same-view") ? CODE | DATA : CODE, strstr(way, "private") ? MAP_PRIVATE : MAP_SHARED);
     MUST(ftruncate(file, PAGE));
     memcpy(data + 64, "\x48\x89\x37\xc3", 4);  // mov %rsi, (%rdi); ret
     for (int round = 0; round < ROUNDS; round++) {

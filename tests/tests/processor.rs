@@ -206,7 +206,7 @@ fn so_do_those_in_a_routine_that_has_data_after_it() {
 fn shared_code_is_translated_again_however_it_is_rewritten() {
     let bench = Bench::with_program("rewriter");
     let ways = "alias same-view own-store late-alias reopened moved read pwrite child grown \
-        duplicate third-view punched truncated helper late-child";
+        duplicate third-view punched truncated helper late-child two-private";
     for way in ways.split(' ') {
         let harmless = format!("{way}-harmless");
         bench.run(&alone("./rewriter", &format!("{way} harmless")), &harmless, "").expect(0);

@@ -53,5 +53,6 @@ fn a_store_to_code_costs_only_the_block_that_it_changes() {
         assert_eq!(bench.output("run", "host", "stdout"), "25050\n");
         let blocks = count(&bench, "translated_blocks");
         assert!((200..500).contains(&blocks), "{way}: {blocks} blocks");
+        bench.tidelock("replay run --disturb --no-pack").expect(0).says("identical");
     }
 }

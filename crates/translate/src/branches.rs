@@ -4,9 +4,9 @@ use iced_x86::{Code, FlowControl, Instruction, Mnemonic};
 
 use crate::decode::{self, code};
 use crate::emit::*;
+use crate::lean;
 use crate::region::*;
 use crate::rewrite::Body;
-use crate::{Process, lean};
 
 const UD2: &[u8] = &[0x0f, 0x0b];
 const HLT: &[u8] = &[0xf4];
@@ -58,7 +58,7 @@ impl Body<'_> {
     }
 
     /// Returns whether control comes back to what is written next.
-    pub fn branch(&mut self, instruction: &Instruction, process: &mut impl Process) -> bool {
+    pub fn branch(&mut self, instruction: &Instruction) -> bool {
         let ip = instruction.ip();
         match instruction.code() {
             Code::Syscall => {
@@ -79,7 +79,7 @@ impl Body<'_> {
                 self.goto(JMP, Edge::Counted, instruction.near_branch_target());
             }
             Code::Jmp_rm64 | Code::Call_rm64 | Code::Retnq | Code::Retnq_imm16 => {
-                self.indirect_branch(instruction, process)
+                self.indirect_branch(instruction)
             }
             // What is left faults: it is privileged or invalid.
             _ => {
@@ -116,7 +116,7 @@ impl Body<'_> {
         }
     }
 
-    fn indirect_branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
+    fn indirect_branch(&mut self, instruction: &Instruction) {
         let is_return = instruction.flow_control() == FlowControl::Return;
         self.borrow_for(instruction, !(is_return && self.makes_real_calls()));
         self.out.relative(&[0xc7, 0x05], LAST_BRANCH, &self.out.here().to_le_bytes());
@@ -127,7 +127,7 @@ impl Body<'_> {
         }
         match instruction.code() {
             Code::Call_rm64 => {
-                if self.runs_natively(instruction.ip(), process) {
+                if self.runs_natively {
                     self.check_target(instruction.ip());
                 }
                 if self.makes_real_calls() {

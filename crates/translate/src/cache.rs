@@ -279,22 +279,22 @@ impl Cache {
         decoded: &mut Table<Decoded>,
         process: &mut impl Process,
     ) -> Result<Block, u64> {
-        let mut is_aliased = false;
+        let mut kind = self.watch(guest, process)?;
         decode::decode_block(guest, extent, decoded, |address| {
-            self.watch(address, process).map(|page| is_aliased |= page.is_aliased)
+            self.watch(address, process).map(|page| kind.is_aliased |= page.is_aliased)
         })?;
         let is_lean = self.out.is_lean;
         if is_lean && process.notes_coverage() {
             let first_run = least::runs(decoded).next().map_or(0, <[_]>::len);
             decoded.truncate(first_run);
         } else if !is_lean && !self.out.is_counted {
-            least::cut(decoded, is_aliased);
+            least::cut(decoded, kind.is_aliased);
         }
         let last = &decoded[decoded.len() - 1].instruction;
         let end = if is_lean { last.next_ip() } else { decode::end_of(decoded) };
         process.count_block();
         let first_mark = self.out.marks.len();
-        let entries = rewrite::block(&mut self.out, decoded, edge, is_aliased, process);
+        let entries = rewrite::block(&mut self.out, decoded, edge, kind, process);
         Ok(Block::new(guest..end, entries, is_lean, first_mark..self.out.marks.len()))
     }
 

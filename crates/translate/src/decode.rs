@@ -187,7 +187,8 @@ pub fn is_ordinary_branch(instruction: &Instruction, bytes: &[u8]) -> bool {
     is_branch
         && !(instruction.is_loopcc() && repeats)
         && !is_far_branch(instruction)
-        && instruction.code() == Decoder::new(64, bytes, DecoderOptions::AMD).decode().code()
+        && (prefix_count(bytes) == 0
+            || instruction.code() == Decoder::new(64, bytes, DecoderOptions::AMD).decode().code())
 }
 
 pub fn is_far_branch(instruction: &Instruction) -> bool {

@@ -4,6 +4,7 @@
 //! What is added writes nothing to the guest's stack that the guest wouldn't, and leaves its defined flags alone.
 
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use tidelock_protocol::counted::CodePage;
 
 use crate::Process;
 use crate::branches::Unaimed;
@@ -19,7 +20,7 @@ pub fn block(
     out: &mut Emitter,
     block: &[Decoded],
     edge: Edge,
-    is_aliased: bool,
+    CodePage { is_aliased, runs_natively, .. }: CodePage,
     process: &mut impl Process,
 ) -> Entries {
     let (mut entries, is_counted) = (head(out, block, edge, is_aliased), out.is_counted);
@@ -27,7 +28,8 @@ pub fn block(
     let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
     let (inner, first_mark) =
         (if out.is_lean && !is_aliased { block } else { &[] }, out.marks.len());
-    let mut body = Body { page, inner, is_aliased, is_step: false, ..Body::of_step(out) };
+    let mut body =
+        Body { page, inner, is_aliased, is_step: false, ..Body::of_step(out, runs_natively) };
     body.block(part_to_translate(block, process), process);
     body.aim_branches(first_mark);
     if is_aliased && !out.is_lean {
@@ -65,6 +67,7 @@ fn part_to_translate<'a>(block: &'a [Decoded], process: &mut impl Process) -> &'
 pub fn step(
     out: &mut Emitter,
     decoded: &Decoded,
+    CodePage { runs_natively, .. }: CodePage,
     as_in_block: bool,
     count: Option<u64>,
     process: &mut impl Process,
@@ -76,7 +79,7 @@ pub fn step(
     if let Some(count) = count.filter(|_| !process.has_breakpoint(decoded.instruction.ip())) {
         out.load_constant(RCX, count);
     }
-    let mut body = Body { runs_any_instruction: !as_in_block, ..Body::of_step(out) };
+    let mut body = Body { runs_any_instruction: !as_in_block, ..Body::of_step(out, runs_natively) };
     if body.instruction(decoded, &[], process) {
         body.fall_through(&decoded.instruction);
     }
@@ -88,6 +91,8 @@ pub struct Body<'a> {
     /// The page of the block, if it has only one.
     page: Option<u64>,
     is_aliased: bool,
+    /// See [`CodePage::runs_natively`].
+    pub runs_natively: bool,
     pub is_step: bool,
     runs_any_instruction: bool,
     /// The instructions to which a branch of this block leads with no exit.
@@ -96,10 +101,11 @@ pub struct Body<'a> {
 }
 
 impl<'a> Body<'a> {
-    fn of_step(out: &'a mut Emitter) -> Self {
+    fn of_step(out: &'a mut Emitter, runs_natively: bool) -> Self {
         Self {
             out,
             page: None,
+            runs_natively,
             is_aliased: false,
             is_step: true,
             runs_any_instruction: false,
@@ -162,13 +168,13 @@ impl<'a> Body<'a> {
             }
             FlowControl::Next | FlowControl::Interrupt => {
                 let undefined =
-                    Undefined::after(instruction, following).filter(|_| self.out.is_counted);
+                    self.out.is_counted.then(|| Undefined::after(instruction, following)).flatten();
                 undefined.inspect(|it| it.prepare(self.out));
                 self.straight(decoded);
                 undefined.inspect(|it| it.clear(self.out));
                 return true;
             }
-            _ if self.runs_natively(ip, process)
+            _ if self.runs_natively
                 && !decode::is_ordinary_branch(instruction, code(ip, instruction.len())) =>
             {
                 self.out.refuse(Reason::Doubtful, ip)
@@ -178,13 +184,9 @@ impl<'a> Body<'a> {
                 return true;
             }
             _ if decode::is_far_branch(instruction) => self.out.refuse(Reason::FarBranch, ip),
-            _ => return self.branch(instruction, process),
+            _ => return self.branch(instruction),
         }
         false
-    }
-
-    pub fn runs_natively(&self, ip: u64, process: &mut impl Process) -> bool {
-        !self.out.is_counted && process.code_page(page_of(ip)).is_some_and(|it| it.runs_natively)
     }
 
     fn straight(&mut self, decoded: &Decoded) {

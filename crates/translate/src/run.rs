@@ -438,11 +438,12 @@ impl Translator {
         process: &mut impl Process,
     ) -> Result<u32, u64> {
         self.instruction_at(registers.rip, process)?;
+        let kind = self.cache.watch(registers.rip, process)?;
         self.before_step = Some(self.cache.out.checkpoint());
         let as_in_block = self.step.as_ref().is_some_and(|step| step.as_in_block);
         let count = self.rest().map(|rest| (registers.rcx & rest.mask) - rest.elements);
         let entry =
-            rewrite::step(&mut self.cache.out, &self.decoded[0], as_in_block, count, process);
+            rewrite::step(&mut self.cache.out, &self.decoded[0], kind, as_in_block, count, process);
         // Decoding has watched the instruction's own pages, which may be those that it writes.
         if let Some(written) = self.step.as_ref().and_then(|step| step.written.clone()) {
             self.cache.suspect(written, process);

@@ -109,13 +109,13 @@ impl Kernel {
         for (id, other) in self.spaces.in_use() {
             for (pages, view) in other.views_of(extent) {
                 let address = offset.wrapping_sub(view.offset_at(0));
-                if !view.is_shared_memory()
-                    || !pages.contains(&address)
-                    || (id, address) == (here, page)
-                {
+                // A private view can't store to the file, but if it runs too, two watches would share one alias.
+                let runs = id == here && view.protection.contains(Protection::EXECUTE);
+                let is_other = pages.contains(&address) && (id, address) != (here, page);
+                if !is_other || !view.is_shared_memory() && !runs {
                     continue;
                 }
-                if id != here || alias.is_some() || view.protection.contains(Protection::EXECUTE) {
+                if id != here || alias.is_some() || runs {
                     return None;
                 }
                 alias = Some((address, is_open(address, view)));

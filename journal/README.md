@@ -130,6 +130,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Damage in a store](damage-in-a-store.md): a read is sound, damaged or unknown, and a repair replaces no result.
 - [Shelves sync for themselves](shelves-sync-for-themselves.md): why a shelf serves its own requests in place of nginx.
 - [A ledger of ten million traces](large-ledgers.md): work that follows changes, and duties that cannot delay an election.
+- [Deleting from a ledger that only grows](deleting-stores.md): deletions that absorb facts, compaction, and freeing shared inputs.
 - [Whose receipts](whose-receipts.md): receipts belong to an authority, and how earlier ones are proved.
 - [What is whole](what-is-whole.md): "whole" as evidence, and whose fault a failed read is.
 

@@ -1,9 +1,12 @@
-# Copies that the ledger never heard of are never deleted
+# Copies that the ledger never heard of were never deleted
 
-**How it shows.** A worker that dies between its write and its commit, or a keeper that dies while it has mirrors, leaves files on shelves. They only take room.
+**Found by** the author of the shelves.
 
-**Why it stays open.** That the ledger doesn't name a file is no evidence that nobody was told of it. After the keepers have gone back, or while a journal is skipped, the only copies of confirmed runs look just so, and a receipt may bring their facts back at any later time. So no age makes such a deletion safe.
+**How it showed.** A worker that died between its write and its commit, or a keeper that died while it had mirrors, left files on shelves. They only took room.
 
-**Weighed.** On paper: a listing of each shelf, with deletion of a file whose hash is that of an input, or whose head names only runs that have enough other copies. That would be safe, and was not built.
+**Cause.** That the ledger doesn't name a file is no evidence that nobody was told of it. After the keepers have gone back, the only copies of confirmed runs look just so. So no age makes such a deletion safe.
 
-**Found by:** the author of the shelves.
+**Fix.** The audit lists each shelf when it starts, daily, and for `fleet audit` (`fleet/src/audit/strays.rs`). A file goes only on positive evidence: its head names a deleted store, or it is an input, or enough copies of all its runs have just been read elsewhere.
+The last takes an order in the ledger, which is committed only if the ledger has still not heard of the file. Otherwise `collect` could give up the other copies in its favour.
+
+**Test.** `tests/tests/deletion/strays.rs`.

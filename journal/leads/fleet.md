@@ -11,7 +11,7 @@
 | A keeper's restored memory denies a fact | open | [keeper-memory-restored](../bugs/keeper-memory-restored.md) |
 | A replaced keeper's etcd keeps ending | already fixed | [keeper-etcd-loops](../bugs/keeper-etcd-loops.md) |
 | Rot counts as finished until it is read | fixed now | [rot-counts-as-finished](../bugs/rot-counts-as-finished.md) |
-| Copies that the ledger doesn't know stay | open | [orphan-copies-stay](../bugs/orphan-copies-stay.md) |
+| Copies that the ledger doesn't know stay | fixed | [orphan-copies-stay](../bugs/orphan-copies-stay.md) |
 | Dying machines set a healthy seed aside | fixed, unless they die only in that seed | [healthy-seed-set-aside](../bugs/healthy-seed-set-aside.md) |
 | A sweep repeats a seed on a new machine | open | [resume-repeats-seed](../bugs/resume-repeats-seed.md) |
 | Results can be forged | open | [results-can-be-forged](../bugs/results-can-be-forged.md) |

@@ -1,5 +1,6 @@
 //! Tests of the whole use the built binary, as a user would. This is what they have in common.
 
+pub mod aged_fleet;
 pub mod bucket;
 pub mod cgroup;
 pub mod circumstances;

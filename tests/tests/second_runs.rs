@@ -101,6 +101,17 @@ fn seeds_that_a_sick_checker_failed_before_any_had_passed_pass_on_the_mended_mac
 }
 
 #[test]
+fn an_overruled_failure_stays_so_when_the_journal_is_rebuilt() {
+    let (bench, sweep) = (hooked_bench("echo", "hello"), format!("{SWEEP} 1..3 --jobs 2"));
+    let hook = "[ $TIDELOCK_SEED != 3 ]";
+    with_hook(&bench, NO_MODULE, &sweep).expect(1).says("3 failed");
+    with_hook(&bench, hook, &sweep).expect(1).says("1 failed, 2 passed");
+    std::fs::remove_file(bench.path("store/ledger.journal")).unwrap();
+    with_hook(&bench, hook, &format!("{sweep} --verify")).expect(1).says("1 failed, 2 passed");
+    bench.tidelock("verify store").expect(0);
+}
+
+#[test]
 fn a_machine_that_is_mended_during_a_sweep_leaves_no_false_failure() {
     let bench = hooked_bench("true", "");
     let hook =

@@ -1,10 +1,10 @@
 //! A fleet's dispatcher, together with its reading of the ledger.
 //!
-//! A fleet keeps its sweeps for good, so only those with something to do are held in memory. The others
+//! A fleet may have very many sweeps, so only those with something to do are held in memory. The others
 //! are *dormant*, and cost nothing until the ledger's outline has a fact that may give workers something to do.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::{Answer, Call, Desk, Overview, Scope, Standing};
+use super::{Answer, Call, Desk, Dispatcher, Overview, Scope, Standing};
 use crate::feed::{Feed, News, lock};
 use crate::job::{Order, OrderId, Terms};
 use crate::layers::Layers;
@@ -46,6 +46,10 @@ pub struct Office {
     ledger: Arc<dyn Ledger>,
     /// Those of the sweeps that are awake.
     feeds: Mutex<BTreeMap<Hash, Arc<Feed>>>,
+    /// The orders of all sweeps that are withdrawn, and the sweeps that are deleted. Any reader may still bring
+    /// facts of those.
+    withdrawn: Mutex<HashSet<OrderId>>,
+    deleted: Mutex<HashSet<Hash>>,
     /// Until the orders are known, a job from an earlier dispatcher would count as no user's.
     catalog_read: SetOnce<()>,
 }
@@ -56,6 +60,8 @@ impl Office {
             desk: Desk::new(Scope::Fleet).into(),
             ledger,
             feeds: Mutex::default(),
+            withdrawn: Mutex::default(),
+            deleted: Mutex::default(),
             catalog_read: SetOnce::new(),
         })
     }
@@ -75,7 +81,9 @@ impl Office {
     }
 
     pub fn standing(&self, sweep: Hash, order: OrderId, terms: &Terms) -> Standing {
-        self.desk.ask(|dispatcher, now| dispatcher.standing(sweep, order, terms, now))
+        let standing =
+            self.desk.ask(|dispatcher, now| dispatcher.standing(sweep, order, terms, now));
+        Standing { is_withdrawn: lock(&self.withdrawn).contains(&order), ..standing }
     }
 
     pub fn overview(&self) -> Overview {
@@ -106,11 +114,8 @@ impl Office {
     }
 
     async fn follow_ledger(self: &Arc<Self>) -> Infallible {
-        let (mut catalog, mut facts) = (self.follow(Topic::Catalog), Vec::new());
-        while let Err(error) = catalog.catch_up(|fact| facts.push(fact)).await {
-            pause_after(error).await;
-        }
-        let ordered = self.take_in(facts, true);
+        let mut catalog = self.follow(Topic::Catalog);
+        let ordered = self.take_in(self.read_standing_orders(&mut catalog).await, true);
         self.catalog_read.set(()).ok();
         let ((alarms, rung), turns) = (mpsc::unbounded_channel(), Semaphore::new(CHECKS_AT_ONCE));
         let turns = Arc::new(turns);
@@ -131,6 +136,32 @@ impl Office {
             never = self.follow_catalog(catalog, &alarms) => never,
             never = self.wake_sweeps(rung) => never,
         }
+    }
+
+    /// Returns of all the `catalog` only the facts about the fleet, and the standing orders with their sweeps' names.
+    async fn read_standing_orders(&self, catalog: &mut Follower) -> Vec<Fact> {
+        let (mut facts, mut names, mut standing) = (Vec::new(), HashMap::new(), HashMap::new());
+        let mut places = 0..;
+        let mut sift = |fact: Fact| match &fact.body {
+            Body::Named(_) => _ = names.insert(fact.sweep, fact),
+            Body::Order(order) if lock(&self.withdrawn).contains(&order.id) => {}
+            Body::Order(order) => _ = standing.insert(order.id, (places.next(), fact)),
+            Body::Withdrawn { orders } => {
+                for order in orders {
+                    standing.remove(order);
+                    lock(&self.withdrawn).insert(*order);
+                }
+            }
+            _ => facts.push(fact),
+        };
+        while let Err(error) = catalog.catch_up(&mut sift).await {
+            pause_after(error).await;
+        }
+        for (_, order) in BTreeMap::<Option<u64>, Fact>::from_iter(standing.into_values()) {
+            facts.extend(names.remove(&order.sweep));
+            facts.push(order);
+        }
+        facts
     }
 
     async fn follow_catalog(&self, mut catalog: Follower, alarms: &Alarms) -> Infallible {
@@ -162,11 +193,13 @@ impl Office {
             Err(error) => return (pause_after(error).await, false).1,
         };
         for fact in page.facts {
+            if let (Some(sweep), Body::StoreDeleted(_)) = (fact.sweep, &fact.body) {
+                lock(&self.deleted).insert(sweep);
+                self.desk.tell(|dispatcher, _| dispatcher.drop_orders(sweep));
+            }
             let Topic::Runs(sweep) = fact.topic() else { continue };
             let means_work = match fact.body {
-                Body::Order(order) => {
-                    !self.desk.ask(|dispatcher, _| dispatcher.is_withdrawn(sweep, order.id))
-                }
+                Body::Order(order) => !lock(&self.withdrawn).contains(&order.id),
                 body => {
                     matches!(body, Body::Lost { .. } | Body::Delete { .. } | Body::Large { .. })
                 }
@@ -216,6 +249,7 @@ impl Office {
         self.desk.tell(|dispatcher, _| {
             for fact in facts {
                 match (fact.sweep, fact.body) {
+                    (Some(sweep), _) if lock(&self.deleted).contains(&sweep) => {}
                     (None, Body::ShelfJoined { .. }) => dispatcher.count_shelves(1),
                     (None, Body::ShelfRetired { .. }) => dispatcher.count_shelves(-1),
                     (Some(sweep), Body::Named(naming)) => dispatcher.name(sweep, naming.name),
@@ -229,6 +263,7 @@ impl Office {
                             .for_each(|order| dispatcher.place(sweep, order, is_inherited));
                     }
                     (Some(sweep), Body::Withdrawn { orders }) => {
+                        lock(&self.withdrawn).extend(&orders);
                         dispatcher.withdraw(sweep, &orders)
                     }
                     _ => {}
@@ -244,6 +279,7 @@ impl Office {
 
     /// Returns once the sweep is dormant again.
     async fn stay_awake(&self, sweep: Hash, alarm: Alarm) {
+        self.read_entry(sweep, matches!(alarm, Alarm::Check(_))).await;
         let mut feed = self.wake(sweep).await;
         let mut is_dormant = match alarm {
             Alarm::News => false,
@@ -257,6 +293,7 @@ impl Office {
                 never = self.follow_inputs(sweep) => match never {},
                 () = until_fact_given_up(&feed) => false,
                 () = self.until_idle(sweep) => true,
+                () = self.until_deleted(sweep) => true,
             };
             if !is_dormant {
                 self.desk.tell(|dispatcher, _| dispatcher.agenda(sweep).forget());
@@ -264,6 +301,24 @@ impl Office {
             }
         }
         lock(&self.feeds).remove(&sweep);
+        let is_deleted = lock(&self.deleted).contains(&sweep);
+        self.desk.tell(|dispatcher, _| {
+            if is_deleted {
+                dispatcher.drop_orders(sweep);
+            }
+            dispatcher.shed(sweep);
+        });
+    }
+
+    /// Tells the dispatcher of the name and all the orders of a sweep that was dormant.
+    async fn read_entry(&self, sweep: Hash, is_inherited: bool) {
+        let (mut entry, mut facts) = (self.follow(Topic::Entry(sweep)), Vec::new());
+        while let Err(error) = entry.catch_up(|fact| facts.push(fact)).await {
+            pause_after(error).await;
+        }
+        // Withdrawals come first, so that no order stands even for a moment.
+        facts.sort_by_key(|fact| !matches!(fact.body, Body::Withdrawn { .. }));
+        self.take_in(facts, is_inherited);
     }
 
     /// A run that has added to the sweep's files was made by its owner, though no order of an earlier version may name it.
@@ -322,11 +377,35 @@ impl Office {
         }
     }
 
+    async fn until_deleted(&self, sweep: Hash) {
+        while !lock(&self.deleted).contains(&sweep) {
+            sleep(LOOK_PERIOD).await;
+        }
+    }
+
     /// Returns once the dispatcher has let the sweep go dormant.
     async fn until_idle(&self, sweep: Hash) {
         sleep(IDLE_PERIOD).await;
         while !self.desk.ask(|dispatcher, _| dispatcher.let_sleep(sweep)) {
             sleep(IDLE_PERIOD).await;
+        }
+    }
+}
+
+impl Dispatcher {
+    /// Hands out nothing more of a deleted `sweep`, not even its lost runs.
+    fn drop_orders(&mut self, sweep: Hash) {
+        let Some(agenda) = self.agendas.get_mut(&sweep) else { return };
+        let orders = Vec::from_iter(std::mem::take(&mut agenda.lanes).into_keys());
+        agenda.forget();
+        self.withdraw(sweep, &orders);
+    }
+
+    /// Frees what a dormant `sweep` has of its entry in the catalog, unless an order stands.
+    fn shed(&mut self, sweep: Hash) {
+        if !self.has_orders(sweep) {
+            let agenda = self.agenda(sweep);
+            (agenda.lanes, agenda.ordered_seeds) = Default::default();
         }
     }
 }

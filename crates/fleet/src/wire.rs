@@ -24,6 +24,8 @@ pub const INPUTS: &str = "/ledger/inputs";
 /// Takes an owner's demand, and says whether this keeper has read all its inputs since that first came.
 pub const READ_INPUTS: &str = "/ledger/read-inputs";
 pub const LACKING_INPUTS: &str = "/ledger/lacking";
+/// As [`Ledger::holds_inputs`](tidelock_ledger::Ledger::holds_inputs).
+pub const HOLD_INPUTS: &str = "/ledger/hold";
 
 /// A header with the [`Position`]s that a client has been told of, with commas between them.
 pub const TOLD: &str = "tidelock-told";
@@ -40,11 +42,12 @@ pub const BATCH_BYTES: usize = 1 << 20;
 /// A transfer that has stood still for so long has failed.
 const STALL: Duration = Duration::from_secs(10);
 
-/// Names a set of facts, whatever their order.
+/// Names a set of facts, whatever their order. Those that a deletion among them absorbs are left out.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Position {
+    /// How many they are, and in the upper half how many of them are deletions. So it only grows.
     pub count: u64,
     /// The sum of the facts' hashes. Those have a secret key, so no client can make two sums equal.
     pub digest: u128,
@@ -120,6 +123,20 @@ impl SignedPage {
     pub fn decode(&self) -> Result<Page> {
         let facts = self.facts.iter().map(|fact| Fact::decode_checksummed(fact));
         Ok(Page { facts: facts.collect::<Result<_>>()?, next: self.next, is_last: self.is_last })
+    }
+}
+
+impl Position {
+    pub fn new(deletions: u64, facts: u64, digest: u128) -> Self {
+        Self { count: deletions << u32::BITS | facts, digest }
+    }
+
+    pub fn facts(self) -> u64 {
+        u64::from(self.count as u32)
+    }
+
+    pub fn deletions(self) -> u64 {
+        self.count >> u32::BITS
     }
 }
 

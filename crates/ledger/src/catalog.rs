@@ -1,8 +1,10 @@
-//! The fold of [`Topic::Catalog`](crate::Topic::Catalog): which sweeps there are, and what is asked of them.
+//! The fold of [`Topic::Catalog`](crate::Topic::Catalog), or of some excerpts from it: which sweeps there are, and
+//! what is asked of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Body, DamagedFact, Fact, Hash, Id, Naming, Order, SkippedJournal};
+use crate::{BlobCopy, DeletionOrder};
+use crate::{Body, DamagedFact, Fact, Hash, Id, Naming, Order, Retention, SkippedJournal};
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -17,6 +19,9 @@ pub struct Catalog {
     /// The address of each shelf that has started.
     shelves: BTreeMap<String, String>,
     retired: BTreeSet<String>,
+    /// With the names that they had.
+    deleted: BTreeMap<Hash, String>,
+    retention: Retention,
     pub(crate) damage: Vec<DamagedFact>,
 }
 
@@ -42,6 +47,10 @@ impl Catalog {
                 self.shelves.insert(name.clone(), address.clone());
             }
             (_, Body::ShelfRetired { name }) => _ = self.retired.insert(name.clone()),
+            (Some(sweep), Body::StoreDeleted(deletion)) => {
+                self.deleted.insert(sweep, deletion.name.clone());
+            }
+            (None, Body::Retention(retention)) => self.retention.merge(retention),
             _ => {}
         }
     }
@@ -55,12 +64,38 @@ impl Catalog {
     /// the first goes on to place an order, so it keeps the name even if ledgers merge in another order.
     /// There are several only if ledgers that were apart have each given it away.
     pub fn named(&self, name: &str) -> Vec<(Hash, &Naming)> {
-        let rivals = self.namings.iter().filter(|(_, naming)| naming.name == name);
-        let rivals = rivals.map(|(sweep, naming)| (*sweep, naming));
+        let rivals = self.rivals_for(name);
         let ordered = rivals.clone().filter(|(sweep, _)| self.orders_of(*sweep).next().is_some());
         // Of one sweep's namings, the first is left.
         let ordered = BTreeMap::from_iter(ordered.rev());
         if ordered.is_empty() { rivals.take(1).collect() } else { ordered.into_iter().collect() }
+    }
+
+    /// The sweeps that have asked for `name` and are not deleted, in that order.
+    pub fn rivals_for(
+        &self,
+        name: &str,
+    ) -> impl DoubleEndedIterator<Item = (Hash, &Naming)> + Clone {
+        let all = self.namings.iter().map(|(sweep, naming)| (*sweep, naming));
+        all.filter(move |(sweep, naming)| naming.name == name && !self.is_deleted(*sweep))
+    }
+
+    pub fn is_deleted(&self, sweep: Hash) -> bool {
+        self.deleted.contains_key(&sweep)
+    }
+
+    /// Returns the order to delete `copy`, which is of `sweep` alone, if that has been deleted.
+    pub fn deletion_order(&self, sweep: Hash, copy: BlobCopy) -> Option<DeletionOrder> {
+        self.is_deleted(sweep).then_some(DeletionOrder(copy))
+    }
+
+    /// How many sweeps of that `name` have been deleted.
+    pub fn deletions_of(&self, name: &str) -> u64 {
+        self.deleted.values().filter(|deleted| *deleted == name).count() as u64
+    }
+
+    pub fn retention(&self) -> &Retention {
+        &self.retention
     }
 
     /// A name that the sweep has asked for.

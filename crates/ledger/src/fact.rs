@@ -8,9 +8,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::{binary, optional};
 use crate::{Attempt, Blob, BlobCopy, Error, Event, Hash, Id, Reason, Result, RunId, Tested};
+use crate::{Deletion, Released, Retention};
 
 pub const FORMAT: u8 = 2;
 const FIRST_FORMAT: u8 = 1;
+/// The numbers of some variants of [`Body`].
+const ATTEMPT: u8 = 4;
+const BLOB: u8 = 5;
+const COPY: u8 = 6;
+const CONTINUES: u8 = 18;
 /// A larger fact is kept among the inputs, and the ledger holds a [`Body::Large`] in its place.
 pub const MAX_FACT_BYTES: usize = 128 << 10;
 
@@ -100,6 +106,13 @@ pub enum Body {
         topic: Topic,
     },
     Revoked(Revocation),
+    StoreDeleted(Deletion),
+    /// The keepers have deleted the copies of a deleted sweep from the shelves that answer, and no longer need its
+    /// facts. It has named these inputs, which may go too unless another sweep needs them.
+    StoreCleared {
+        inputs: Vec<Released>,
+    },
+    Retention(Retention),
 }
 
 /// The fleet no longer admits the certificates of the client `name` whose serial numbers are at most `serial`.
@@ -150,7 +163,8 @@ pub struct SkippedJournal {
     pub founding: String,
 }
 
-/// A part of the ledger that can be read by itself. Each fact is in exactly one.
+/// A part of the ledger that can be read by itself. Each fact is in exactly one, apart from
+/// [excerpts](Self::is_excerpt).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Topic {
     /// The names and orders of all sweeps, and the facts about the fleet as a whole.
@@ -161,6 +175,25 @@ pub enum Topic {
     Runs(#[serde(with = "binary")] Hash),
     /// These are not in the catalog, which clients of earlier versions must be able to read.
     Revocations,
+    /// The deletions of all stores. Like any newer kind of fact, they are not in the catalog.
+    Deletions,
+    /// The catalog's facts about the fleet as a whole, and its retention.
+    Fleet,
+    /// The catalog's facts about one sweep, and its deletion.
+    Entry(#[serde(with = "binary")] Hash),
+    /// The namings and the deletions of the sweeps whose name has this hash.
+    Name(#[serde(with = "binary")] Hash),
+}
+
+impl Topic {
+    pub fn of_name(name: &str) -> Self {
+        Self::Name(Hash::of(name.as_bytes()))
+    }
+
+    /// Whether it repeats facts of the catalog, so that a client needn't read all of that.
+    pub fn is_excerpt(self) -> bool {
+        matches!(self, Self::Fleet | Self::Entry(_) | Self::Name(_))
+    }
 }
 
 impl Fact {
@@ -176,6 +209,8 @@ impl Fact {
         match (self.sweep, &self.body) {
             (_, Body::Large { topic, .. } | Body::LargeGivenUp { topic, .. }) => *topic,
             (_, Body::Revoked(_)) => Topic::Revocations,
+            (_, Body::StoreDeleted(_) | Body::StoreCleared { .. }) => Topic::Deletions,
+            (_, Body::Retention(_)) => Topic::Fleet,
             (Some(sweep), Body::Order(Order { runs: Runs::Chosen(_), .. })) => Topic::Runs(sweep),
             (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
                 Topic::Catalog
@@ -183,6 +218,19 @@ impl Fact {
             (Some(sweep), Body::Inputs { .. } | Body::Offered { .. }) => Topic::Inputs(sweep),
             (Some(sweep), _) => Topic::Runs(sweep),
         }
+    }
+
+    /// Returns its [topic](Self::topic), and then the excerpts that have it too.
+    pub fn topics(&self) -> impl Iterator<Item = Topic> + use<> {
+        let (own, name) = match &self.body {
+            Body::Named(Naming { name, .. }) | Body::StoreDeleted(Deletion { name, .. }) => {
+                (self.topic(), Some(Topic::of_name(name)))
+            }
+            _ => (self.topic(), None),
+        };
+        let is_listed = own == Topic::Catalog || name.is_some();
+        let entry = is_listed.then(|| self.sweep.map_or(Topic::Fleet, Topic::Entry));
+        [own].into_iter().chain(entry).chain(name)
     }
 
     /// Whether it is one of the facts that an ordinary run leaves, which are nearly all of a ledger. The others
@@ -194,14 +242,16 @@ impl Fact {
         )
     }
 
-    /// Whether `bytes` encode an attempt or a blob, which are nearly all of a long journal. It decodes only
+    /// Returns the sweep of the fact that `bytes` encode, if that is [routine](Self::is_routine). It decodes only
     /// their start.
+    pub fn sweep_if_routine(bytes: &[u8]) -> Option<Hash> {
+        let (sweep, variant) = start_of(bytes)?;
+        matches!(variant, ATTEMPT | BLOB | COPY | CONTINUES).then_some(sweep)
+    }
+
+    /// Whether `bytes` encode an attempt or a blob, which are nearly all of a long journal.
     pub fn is_attempt_or_blob(bytes: &[u8]) -> bool {
-        const ATTEMPT: u32 = 4;
-        const BLOB: u32 = 5;
-        let [FIRST_FORMAT | FORMAT, rest @ ..] = bytes else { return false };
-        let start = postcard::from_bytes::<(Option<[u8; 32]>, u32)>(rest);
-        matches!(start, Ok((Some(_), ATTEMPT | BLOB)))
+        matches!(start_of(bytes), Some((_, ATTEMPT | BLOB)))
     }
 
     /// Equal facts have equal ids.
@@ -258,6 +308,13 @@ impl Fact {
             crate::frame::records_of(frame).ok_or_else(|| Error::Damaged(place.into()))?;
         records.into_iter().map(Self::decode_checksummed).collect()
     }
+}
+
+/// Returns the sweep of an encoded fact, if it has one, and the number of its body's variant.
+fn start_of(bytes: &[u8]) -> Option<(Hash, u8)> {
+    let [FIRST_FORMAT | FORMAT, 1, rest @ ..] = bytes else { return None };
+    let (sweep, rest) = rest.split_first_chunk()?;
+    Some((blake3::Hash::from_bytes(*sweep).into(), *rest.first()?))
 }
 
 fn unknown() -> Error {

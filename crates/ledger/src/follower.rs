@@ -64,7 +64,7 @@ impl Follower {
     /// The facts that it has had to leave out, and that no repair has given up.
     pub fn damage(&self) -> impl Iterator<Item = DamagedFact> {
         let awaited = self.damaged.iter().filter(|(input, _)| !self.given_up.contains(input));
-        awaited.map(|(&input, fact)| DamagedFact { sweep: fact.sweep, input, topic: self.topic })
+        awaited.map(|(&input, fact)| DamagedFact { sweep: fact.sweep, input, topic: fact.topic() })
     }
 
     /// How many of the topic's facts repairs have given up.
@@ -130,7 +130,7 @@ impl Follower {
     }
 
     fn admits(&self, fact: &Fact) -> bool {
-        fact.topic() == self.topic && fact.check().is_ok()
+        fact.topics().any(|topic| topic == self.topic) && fact.check().is_ok()
     }
 
     /// Takes the unread facts up to the next large one, or else that one.

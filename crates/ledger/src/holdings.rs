@@ -16,9 +16,9 @@ pub enum Standing<'a> {
     Deleted(Reason),
 }
 
-/// The ledger's order to delete a copy. Only [`Holdings`] makes one.
+/// The ledger's order to delete a copy. Only a fold of its facts makes one.
 #[derive(Clone, Debug)]
-pub struct DeletionOrder(BlobCopy);
+pub struct DeletionOrder(pub(crate) BlobCopy);
 
 impl DeletionOrder {
     pub fn copy(&self) -> &BlobCopy {

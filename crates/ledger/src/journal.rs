@@ -53,8 +53,6 @@ pub struct Journal {
 #[derive(Default)]
 struct Scan {
     chunk: Chunk,
-    /// The most that a seal among them covers.
-    sealed: u64,
     /// Where the last frame of records ends.
     records_end: u64,
 }
@@ -73,6 +71,35 @@ pub struct Chunk {
     pub next: u64,
     /// Whether no whole frame follows.
     pub is_last: bool,
+    /// The most that a seal among its frames covers.
+    sealed: u64,
+}
+
+/// A journal that is written in one go, and synced once.
+pub struct Draft {
+    journal: Journal,
+    end: u64,
+}
+
+impl Draft {
+    /// Adds `records` as one frame. Returns the file's length.
+    pub fn add(&mut self, records: &[impl AsRef<[u8]>]) -> Result<u64> {
+        let mut bytes = frame::of_records(records);
+        bytes.extend(frame::seal(self.end + bytes.len() as u64));
+        self.journal.file.write_all_at(&bytes, self.end).map_err(self.journal.cannot("write"))?;
+        self.end += bytes.len() as u64;
+        Ok(self.end)
+    }
+
+    /// Syncs what has been added so far, so that [`finish`](Self::finish) has little left to do.
+    pub fn sync(&self) -> Result<()> {
+        self.journal.file.sync_all().map_err(self.journal.cannot("sync"))
+    }
+
+    pub fn finish(self) -> Result<Journal> {
+        self.sync()?;
+        Ok(Journal { sealed: self.end.into(), ..self.journal })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -143,9 +170,11 @@ impl Journal {
         Ok(place)
     }
 
-    /// Checks all frames now, which the first [`append`](Self::append) would otherwise wait for.
-    pub fn prepare_to_append(&self) -> Result<()> {
-        self.end_after(&mut self.sealed.lock().unwrap_or_else(PoisonError::into_inner)).map(drop)
+    /// Begins a journal in an empty `file`, which nobody reads before [`Draft::finish`].
+    pub fn draft(file: File, name: &str) -> Result<Draft> {
+        let journal = Self::over(file, name);
+        journal.file.write_all_at(HEADER, 0).map_err(journal.cannot("write"))?;
+        Ok(Draft { journal, end: HEADER.len() as u64 })
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -192,7 +221,7 @@ impl Journal {
         let mut offset = *sealed;
         loop {
             let scan = self.scan(offset, CHUNK_BYTES)?;
-            (offset, *sealed) = (scan.chunk.next, scan.sealed.max(*sealed));
+            (offset, *sealed) = (scan.chunk.next, scan.chunk.sealed.max(*sealed));
             if scan.chunk.is_last {
                 return Ok(offset);
             }
@@ -202,7 +231,8 @@ impl Journal {
     /// The records of the frames from `offset` on, which is zero, or where a frame begins or ends. It reads
     /// `about_bytes`, or one frame if that is more. All that it returns has been synced.
     pub fn read(&self, offset: u64, about_bytes: u64) -> Result<Chunk> {
-        let Scan { chunk, sealed, records_end } = self.scan(offset, about_bytes)?;
+        let Scan { chunk, records_end } = self.scan(offset, about_bytes)?;
+        let sealed = chunk.sealed;
         if records_end <= sealed || self.has_seal_at(chunk.next, records_end) {
             return Ok(chunk);
         }
@@ -213,6 +243,15 @@ impl Journal {
         }
         let stored = self.scan(offset, chunk.next - offset)?.chunk;
         Ok(if stored.records == chunk.records { chunk } else { stored })
+    }
+
+    /// The same, for the only process that writes the journal, which has read all frames before `offset` in this
+    /// way. Its first [`append`](Self::append) then needn't check them again.
+    pub fn read_once(&self, offset: u64, about_bytes: u64) -> Result<Chunk> {
+        let chunk = self.read(offset, about_bytes)?;
+        let mut sealed = self.sealed.lock().unwrap_or_else(PoisonError::into_inner);
+        *sealed = chunk.sealed.max(*sealed);
+        Ok(chunk)
     }
 
     /// Whether the frame at `offset` is a seal that covers so many `bytes`.
@@ -242,12 +281,12 @@ impl Journal {
         let about_bytes = about_bytes.min(length.saturating_sub(start));
         let bytes = self.frames_at(start, about_bytes, Unreadable::Fails)?;
         let (mut chunk, mut rest) = (Chunk { next: start, ..Chunk::default() }, &bytes[..]);
-        let (mut sealed, mut records_end) = (0, 0);
+        let mut records_end = 0;
         while let Some((frame, size)) = frame::parse(rest) {
             match frame {
                 // Whole frames have been cut out before it.
                 Frame::Seal(synced) if synced > chunk.next => return Err(self.damage(chunk.next)),
-                Frame::Seal(synced) => sealed = sealed.max(synced),
+                Frame::Seal(synced) => chunk.sealed = chunk.sealed.max(synced),
                 Frame::Records(records) => {
                     chunk.records.extend(records.into_iter().map(|record| bytes.slice_ref(record)));
                     records_end = chunk.next + size as u64;
@@ -256,7 +295,7 @@ impl Journal {
             (chunk.next, rest) = (chunk.next + size as u64, &rest[size..]);
         }
         chunk.is_last = chunk.next >= length || chunk.next == start && self.is_torn_at(start)?;
-        Ok(Scan { chunk, sealed, records_end })
+        Ok(Scan { chunk, records_end })
     }
 
     /// Where the frames begin. `None` if the first write has not been completed.

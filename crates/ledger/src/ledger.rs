@@ -1,5 +1,6 @@
 //! The ledger as its clients see it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,18 @@ pub trait Ledger: Send + Sync {
         Err(Error::Refused("this ledger has no outline".into()))
     }
 
+    /// Whether it can [`read`](Self::read) the topics that are [excerpts](Topic::is_excerpt). A ledger of one sweep
+    /// needs none.
+    fn has_excerpts(&self) -> bool {
+        false
+    }
+
+    /// For a caller that has stored these inputs, and has since committed a fact that names them. Returns `false` if
+    /// it must store them again, because some were freed meanwhile with a deleted store that had them too.
+    async fn holds_inputs(&self, _hashes: Vec<Hash>) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Returns once the input is durable. It takes the place of a damaged one with that hash.
     async fn put_input(&self, content: Content) -> Result<()>;
 
@@ -91,12 +104,38 @@ impl dyn Ledger {
         collect(self.input(hash).await?, MAX_DOCUMENT_BYTES, &format!("the input {hash}")).await
     }
 
-    /// Lists the sweeps, with their names and orders.
+    /// Lists all sweeps, with their names and orders. On a fleet that may be very much.
     pub async fn catalog(self: &Arc<Self>) -> Result<Catalog> {
-        let mut catalog = Catalog::default();
-        let mut follower = self.follow(Topic::Catalog).on_damage(OnDamage::GoOn);
-        follower.catch_up(|fact| catalog.apply(&fact)).await?;
-        catalog.damage.extend(follower.damage());
+        self.excerpts(Catalog::default(), &[Topic::Catalog]).await
+    }
+
+    /// Returns a catalog with at least the facts about the fleet as a whole.
+    pub async fn catalog_of_fleet(self: &Arc<Self>) -> Result<Catalog> {
+        self.excerpts(Catalog::default(), &[Topic::Fleet]).await
+    }
+
+    /// Returns a catalog with at least the names and orders of `sweep`.
+    pub async fn catalog_of(self: &Arc<Self>, sweep: Hash) -> Result<Catalog> {
+        self.excerpts(Catalog::default(), &[Topic::Entry(sweep)]).await
+    }
+
+    /// Returns a catalog that can at least say which sweeps have `name`, or have had it.
+    pub async fn catalog_of_name(self: &Arc<Self>, name: &str) -> Result<Catalog> {
+        let catalog = self.excerpts(Catalog::default(), &[Topic::of_name(name)]).await?;
+        let rivals = BTreeSet::from_iter(catalog.rivals_for(name).map(|(sweep, _)| sweep));
+        // Orders matter only between rivals.
+        if rivals.len() < 2 || !self.has_excerpts() {
+            return Ok(catalog);
+        }
+        self.excerpts(catalog, &Vec::from_iter(rivals.into_iter().map(Topic::Entry))).await
+    }
+
+    async fn excerpts(self: &Arc<Self>, mut catalog: Catalog, topics: &[Topic]) -> Result<Catalog> {
+        for &topic in if self.has_excerpts() { topics } else { &[Topic::Catalog] } {
+            let mut follower = self.follow(topic).on_damage(OnDamage::GoOn);
+            follower.catch_up(|fact| catalog.apply(&fact)).await?;
+            catalog.damage.extend(follower.damage());
+        }
         Ok(catalog)
     }
 

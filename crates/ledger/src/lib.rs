@@ -5,7 +5,8 @@
 //! believed only if it matches the hash in the ledger, and is deleted only if the ledger orders that.
 //!
 //! Two ledgers merge by union. So every fold of facts ([`Catalog`], [`Holdings`]) gives the same
-//! answer whatever their order, and however often one is repeated. A fact that undoes another names it.
+//! answer whatever their order, and however often one is repeated. A fact that undoes another names it,
+//! and a [`Deletion`] undoes all those of its sweep.
 //!
 //! [`Ledger`] and [`Shelves`] are what a folder, a bucket and a fleet implement. A [`Journal`] is the
 //! file in which a folder or a keeper holds facts.
@@ -13,6 +14,7 @@
 mod catalog;
 mod content;
 mod copy;
+mod deletion;
 mod fact;
 mod follower;
 mod frame;
@@ -31,13 +33,14 @@ mod values;
 pub use catalog::Catalog;
 pub use content::{ByteStream, Content, checked, collect};
 pub use copy::{Blob, BlobCopy, Held, Reason};
+pub use deletion::{Deletion, Released, Retention};
 pub use fact::{
     Body, FORMAT, Fact, MAX_FACT_BYTES, Naming, Order, Revocation, Runs, SkippedJournal, Topic,
 };
 pub use follower::{DamagedFact, Follower, OnDamage};
 pub use holdings::{DeletionOrder, Holding, Holdings, Standing};
 pub use id::Id;
-pub use journal::{Chunk, Journal, Salvage};
+pub use journal::{Chunk, Draft, Journal, Salvage};
 pub use ledger::{Cursor, Ledger, Page};
 pub use memory::{MemoryLedger, MemoryShelves};
 pub use reading::{Reading, read_stored};
@@ -72,6 +75,11 @@ impl Error {
     /// Whether the store answered, and the answer was not what had been stored.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Damaged(_))
+    }
+
+    /// The answer to a client that reads or writes the facts of a deleted sweep.
+    pub fn deleted() -> Self {
+        Self::Refused("the store has been deleted".into())
     }
 
     /// `action` completes "can't …".

@@ -56,7 +56,7 @@ impl Ledger for MemoryLedger {
     }
 
     async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page> {
-        Ok(self.page(|fact| fact.topic() == topic, from, wait).await)
+        Ok(self.page(|fact| fact.topics().any(|its| its == topic), from, wait).await)
     }
 
     async fn read_outline(&self, from: Cursor, wait: Duration) -> Result<Page> {

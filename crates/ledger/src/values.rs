@@ -17,8 +17,10 @@ impl Fact {
             Body::Large { topic, .. } | Body::LargeGivenUp { topic, .. } => match *topic {
                 Topic::Inputs(sweep) | Topic::Runs(sweep) => self.sweep == Some(sweep),
                 Topic::Catalog => true,
-                Topic::Revocations => false,
+                _ => false,
             },
+            Body::StoreDeleted(_) | Body::StoreCleared { .. } => self.sweep.is_some(),
+            Body::Retention(_) => self.sweep.is_none(),
             _ => true,
         };
         require(is_possible, "a fact names a time that no run reaches, or another sweep's topic")

@@ -173,8 +173,15 @@ impl Sweep {
             }
         }
         let results = head.into_iter().map(|fact| fact.body);
-        let results = results
-            .filter(|body| matches!(body, Body::Attempt(Attempt { event: Event::Ran(_), .. })));
+        let results = results.filter(|body| {
+            matches!(
+                body,
+                Body::Attempt(Attempt {
+                    event: Event::Ran(_) | Event::Unvouched | Event::Doubted { .. },
+                    ..
+                })
+            )
+        });
         bodies.extend([Body::Blob(blob), Body::Copy(copy.clone())].into_iter().chain(results));
         Ok(Some(bodies))
     }

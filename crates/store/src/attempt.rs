@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use metrics::counter;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
 pub use tidelock_ledger::AttemptId;
 use tidelock_ledger::{self as ledger, Body, Ran};
@@ -80,7 +80,7 @@ impl Disagreement {
 
 /// Results for which no pass has vouched, and the blobs with their traces. The run is to be made again, and a pass
 /// with the same digest takes their place.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Doubt {
     pub attempts: Vec<AttemptId>,
     pub blobs: Vec<Hash>,

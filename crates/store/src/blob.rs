@@ -5,16 +5,18 @@
 //! tidelock blob 1 │ length (8) │ a frame of facts │ length (8) │ a run's archive │ length (8) │ …
 //! ```
 //!
-//! The facts are the sweep's name, and then the result of each run in turn. Lengths are little-endian.
+//! The facts are the sweep's name, then the result of each run in turn, and then any doubts about those runs' results.
+//! Lengths are little-endian.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Attempt, Blob, Body, Content, Event, Fact, Held, Outcome};
-use tidelock_ledger::{BlobCopy, Error, Ran, RunId, Shelves, collect};
+use tidelock_ledger::{BlobCopy, ByteStream, Error, Ran, RunId, Shelves, collect};
 use tidelock_trace::{Manifest, Part};
 use tidelock_untrusted::{budget, invalid};
 
@@ -98,7 +100,7 @@ pub async fn settled(said: &Blob, file: &File) -> Blob {
     crate::blocking(move || open(file)).await.map_or_else(|_| said.clone(), |opened| opened.blob)
 }
 
-pub(crate) fn results_in(head: &[Fact]) -> impl Iterator<Item = (&RunId, &Ran)> {
+pub fn results_in(head: &[Fact]) -> impl Iterator<Item = (&RunId, &Ran)> {
     head.iter().filter_map(|fact| match &fact.body {
         Body::Attempt(Attempt { run, event: Event::Ran(ran), .. }) => Some((run, ran)),
         _ => None,
@@ -107,11 +109,19 @@ pub(crate) fn results_in(head: &[Fact]) -> impl Iterator<Item = (&RunId, &Ran)> 
 
 /// Reads only the facts with which `copy` begins. They have a checksum of their own.
 pub(crate) async fn read_head(shelves: &dyn Shelves, copy: &BlobCopy) -> Result<Vec<Fact>, Error> {
-    let name = &copy.key();
+    read_head_by(copy, |range| shelves.read(copy, Some(range))).await
+}
+
+/// The same, for a caller that can `read_range` of the copy in its own way.
+pub async fn read_head_by<F: Future<Output = Result<ByteStream, Error>>>(
+    copy: &BlobCopy,
+    read_range: impl Fn(Range<u64>) -> F,
+) -> Result<Vec<Fact>, Error> {
+    let (name, read_range) = (&copy.key(), &read_range);
     let read = |start: u64, bytes: u64| async move {
         let end = start.checked_add(bytes).filter(|&end| start < end && end <= copy.bytes);
         let range = start..end.ok_or_else(|| Error::Damaged(name.clone()))?;
-        collect(shelves.read(copy, Some(range)).await?, bytes, name).await
+        collect(read_range(range).await?, bytes, name).await
     };
     let length = read(HEADER.len() as u64, 8).await?.try_into().map_or(0, u64::from_le_bytes);
     Fact::decode_all(&read(HEADER.len() as u64 + 8, length).await?, name)

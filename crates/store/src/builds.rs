@@ -40,7 +40,7 @@ pub async fn fetch_build(hash: Hash, ledger: &Arc<dyn Ledger>, folder: &Path) ->
 impl Sweep {
     /// The binaries that its orders name.
     async fn builds(&self) -> Result<Vec<Hash>> {
-        let catalog = self.store.ledger.catalog().await?;
+        let catalog = self.catalog().await?;
         let mut builds = Vec::from_iter(catalog.orders_of(self.id).filter_map(|order| order.build));
         builds.sort_unstable();
         builds.dedup();
@@ -65,10 +65,19 @@ impl Sweep {
         if !is_named || contents::check(&self.store, program.hash).await.is_err() {
             self.store.ledger.put_input(program.clone()).await?;
         }
-        match is_named {
-            true => Ok(()),
-            false => self.commit(request_of(Vec::new(), Some(program.hash)).into()).await,
+        if is_named {
+            return Ok(());
         }
+        self.commit(request_of(Vec::new(), Some(program.hash)).into()).await?;
+        self.hold_this_build(program.hash).await
+    }
+
+    /// To be called once an order has named this program, which has that `hash`.
+    pub async fn hold_this_build(&self, hash: Hash) -> Result<()> {
+        if !self.store.ledger.holds_inputs(vec![hash]).await? {
+            self.store.ledger.put_input(this_program().await?).await?;
+        }
+        Ok(())
     }
 
     /// Returns the program that can make the sweep's runs, unless this one can. It is the store's own binary,

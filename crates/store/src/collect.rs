@@ -102,7 +102,7 @@ impl Collector<'_> {
     /// `copies` are in order of their ids.
     async fn spare_copies_of_beginning(&self, copies: &[BlobCopy]) -> Result<Vec<BlobCopy>> {
         let standing = |copy: &BlobCopy| self.watch.holdings().standing(copy.id);
-        let catalog = self.sweep.store.ledger.catalog().await?;
+        let catalog = self.sweep.store.ledger.catalog_of_fleet().await?;
         let (mut holders, mut spare) = (BTreeSet::new(), Vec::new());
         for copy in copies {
             let (Standing::Sound, Some(machine)) =

@@ -18,6 +18,9 @@ pub struct Definition {
     /// Its name on a fleet. So two sweeps of one scenario there may see different files.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub name: String,
+    /// How many stores of that name had been deleted. A deleted sweep's id is never used again.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u64,
     pub text: String,
     #[serde(default)]
     pub course: Course,
@@ -28,6 +31,10 @@ pub struct Definition {
     pub processes: u64,
     /// The start of the bundle: the programs, and the folders that the scenario includes.
     pub inputs: Listing,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Definition {

@@ -296,7 +296,7 @@ impl History {
         let mut results = self.entries.iter().filter_map(Entry::result);
         let exact = results.find(|result| result.is_exact()).filter(|_| !self.is_unfounded());
         let digest = exact.map(|result| result.digest);
-        Task { run: self.name.clone(), digest }
+        Task { run: self.name.clone(), digest, doubt: self.doubt.clone() }
     }
 
     pub fn has_failed_attempts(&self) -> bool {

@@ -6,6 +6,7 @@
 //! sweep if they have the same definition, and are refused otherwise. If ledgers that were apart have each given
 //! the name away, it is *split*, and each sweep is known as `NAME@ID`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,10 +29,14 @@ impl Sweep {
         let Some((id, naming)) = named(store).await? else { return Ok(None) };
         match Self::at(store, id, naming.clone()).await {
             Err(error) if error.is_damage() => {
-                let document = proposal.map(|proposal| document_of(&proposal.as_held_in(store)));
+                let deletions =
+                    store.ledger.catalog_of_name(store.name()).await?.deletions_of(store.name());
+                let mut documents = (0..=2 * deletions).filter_map(|generation| {
+                    Some(document_of(&Definition { generation, ..proposal?.as_held_in(store) }))
+                });
                 store
                     .ledger
-                    .put_input(document.filter(|ours| ours.hash == id).ok_or(error)?)
+                    .put_input(documents.find(|ours| ours.hash == id).ok_or(error)?)
                     .await?;
                 Self::at(store, id, naming).await.map(Some)
             }
@@ -41,13 +46,18 @@ impl Sweep {
 
     pub async fn open(store: &Store) -> Result<Self> {
         let help = "start one with `tidelock sweep SCENARIO --seeds FIRST..LAST`";
-        let none = || Error::refused(format!("{store} holds no sweep"), help);
-        Self::find(store).await?.ok_or_else(none)
+        if let Some(sweep) = Self::find(store).await? {
+            return Ok(sweep);
+        }
+        Err(match store.ledger.catalog_of_name(store.name()).await?.deletions_of(store.name()) {
+            0 => Error::refused(format!("{store} holds no sweep"), help),
+            _ => Error::refused(format!("{store} has been deleted, and holds no sweep"), help),
+        })
     }
 
     /// The sweep whose definition has that hash, whatever the store's name.
     pub async fn with_id(store: &Store, id: Hash) -> Result<Self> {
-        let naming = store.ledger.catalog().await?.naming_of(id).cloned();
+        let naming = store.catalog_of(id).await?.naming_of(id).cloned();
         Self::at(store, id, naming.ok_or_else(|| Error::Missing(format!("the sweep {id}")))?).await
     }
 
@@ -85,13 +95,22 @@ impl Definition {
         }
     }
 
+    /// Returns the document with which to start its sweep in `store`.
+    pub async fn new_document(&self, store: &Store) -> Result<Content> {
+        let catalog = store.ledger.catalog_of_name(store.name()).await?;
+        let documents = (catalog.deletions_of(store.name())..)
+            .map(|generation| document_of(&Definition { generation, ..self.as_held_in(store) }));
+        let mut unused = documents.filter(|document| !catalog.is_deleted(document.hash));
+        Ok(unused.next().expect("only so many are deleted"))
+    }
+
     /// As `store` would hold it.
     pub fn as_held_in(&self, store: &Store) -> Definition {
         Definition { path: PathBuf::new(), name: store.name().into(), ..self.clone() }
     }
 }
 
-pub fn document_of(definition: &Definition) -> Content {
+fn document_of(definition: &Definition) -> Content {
     Content::of_bytes(serde_json::to_vec(definition).expect("it is plain data"))
 }
 
@@ -103,7 +122,7 @@ pub fn naming(store: &Store, definition: &Definition, start: u64) -> Body {
 /// Fails if the store has traces and no sweep, since it has then lost its journal.
 pub async fn named(store: &Store) -> Result<Option<(Hash, Naming)>> {
     let look = async || {
-        let catalog = store.ledger.catalog().await?;
+        let catalog = store.ledger.catalog_of_name(store.name()).await?;
         pick(catalog.named(store.name()), store)
     };
     match (look().await?, store.embedded()) {
@@ -115,11 +134,36 @@ pub async fn named(store: &Store) -> Result<Option<(Hash, Naming)>> {
     }
 }
 
+pub(crate) fn name_with_id(name: &str, id: Hash) -> String {
+    format!("{name}@{:.ID_DIGITS$}", id.to_string())
+}
+
+impl Store {
+    /// Returns the sweeps that go if this store is deleted: its own, and those that have lost the race for its name.
+    /// There are none if it has been deleted already.
+    pub async fn sweeps_to_delete(&self) -> Result<Vec<Hash>> {
+        let catalog = self.ledger.catalog_of_name(self.name()).await?;
+        let holders = catalog.named(self.name());
+        let Some((own, _)) = pick(holders.clone(), self)? else {
+            let help = "`tidelock fleet stores` lists those that it has";
+            let unknown = Error::refused(format!("the fleet has no store {self}"), help);
+            return if catalog.deletions_of(self.name()) > 0 {
+                Ok(Vec::new())
+            } else {
+                Err(unknown)
+            };
+        };
+        let rivals = catalog.rivals_for(self.name()).map(|(sweep, _)| sweep);
+        let losers = rivals.filter(|rival| holders.iter().all(|(holder, _)| holder != rival));
+        Ok(BTreeSet::from_iter(losers.chain([own])).into_iter().collect())
+    }
+}
+
 /// The one of `holders` that `store` stands for. Nobody chooses among several.
 fn pick(mut holders: Vec<(Hash, &Naming)>, store: &Store) -> Result<Option<(Hash, Naming)>> {
     let (name, digits) = store.name_and_id();
     holders.retain(|(id, _)| id.to_string().starts_with(digits));
-    let words = |(id, _): &(Hash, _)| format!("{name}@{:.ID_DIGITS$}", id.to_string());
+    let words = |(id, _): &(Hash, _)| name_with_id(name, *id);
     match holders[..] {
         [] if digits.is_empty() => Ok(None),
         [] => {

@@ -7,6 +7,7 @@ use tidelock_inputs::Hash;
 use tidelock_ledger::{self as ledger, Body, Runs};
 use tidelock_trace::Digest;
 
+use crate::attempt::Doubt;
 use crate::seeds::MAX_SEEDS;
 use crate::{RunName, unix_time_ms};
 
@@ -127,6 +128,9 @@ pub struct Task {
     pub run: RunName,
     /// What an earlier run gave.
     pub digest: Option<Digest>,
+    /// What a pass would overrule. It is stored with the trace, for a repair of the journal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Box<Doubt>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

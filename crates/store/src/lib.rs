@@ -57,7 +57,7 @@ use tidelock_ledger::blocking;
 pub use attempt::RunResult;
 pub use audit::Audit;
 pub use builds::fetch_build;
-pub use census::{InputCensus, InputCount};
+pub use census::{Census, InputCount, StoreEntry};
 pub use collect::Collected;
 pub use definition::Definition;
 pub use error::{Error, Result};

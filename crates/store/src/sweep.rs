@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidelock_inputs::Hash;
-use tidelock_ledger::{Body, Fact, Id, Order, Runs};
+use tidelock_ledger::{Body, Catalog, Fact, Id, Order, Runs};
 
 use crate::attempt::{Entry, Event};
 use crate::identity::USE_ANOTHER;
@@ -33,6 +33,11 @@ impl Sweep {
         Ok(self.store.ledger.commit(facts.collect()).await?)
     }
 
+    /// Returns its names and its orders. Fails if it has been deleted.
+    pub async fn catalog(&self) -> Result<Catalog> {
+        self.store.catalog_of(self.id).await
+    }
+
     pub async fn request(&self, seeds: &Seeds) -> Result<()> {
         let requested = self.requested().await?;
         let all = requested.union(seeds);
@@ -45,7 +50,7 @@ impl Sweep {
 
     /// Every seed that has ever been requested.
     pub async fn requested(&self) -> Result<Seeds> {
-        let catalog = self.store.ledger.catalog().await?;
+        let catalog = self.catalog().await?;
         let ranges = catalog.orders_of(self.id).flat_map(|order| match &order.runs {
             Runs::Seeds(ranges) => &ranges[..],
             Runs::Chosen(_) => &[],
@@ -73,8 +78,10 @@ impl Sweep {
 
     /// Reasons why the ledger may not say all that is true of this sweep.
     pub async fn doubts(&self) -> Result<Vec<String>> {
-        let catalog = self.store.ledger.catalog().await?;
-        let skipped = catalog.skipped_journals().map(|journal| {
+        let (catalog, fleet) = tokio::try_join!(self.catalog(), async {
+            Ok(self.store.ledger.catalog_of_fleet().await?)
+        })?;
+        let skipped = fleet.skipped_journals().map(|journal| {
             format!(
                 "the journal of keeper {} has not been merged, and may hold more results",
                 journal.keeper
@@ -86,7 +93,7 @@ impl Sweep {
 
     /// Withdraws the standing orders that are `chosen`. Returns how many those were.
     pub async fn withdraw(&self, is_chosen: impl Fn(&job::Order) -> bool) -> Result<usize> {
-        let catalog = self.store.ledger.catalog().await?;
+        let catalog = self.catalog().await?;
         let standing = catalog.standing().filter(|(sweep, _)| *sweep == self.id);
         let chosen = standing.filter_map(|(_, order)| job::Order::of_fact(order)).filter(is_chosen);
         let orders = Vec::from_iter(chosen.map(|order| order.id));

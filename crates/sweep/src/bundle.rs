@@ -162,6 +162,10 @@ impl Bundle {
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
             let layer = Layer { runs: vec![run.clone()], listing };
             refuse(&layers.push(&layer, &self.sweep).await?, &self.sweep)?;
+            let (store, files) = (&self.sweep.store, layer.listing.contents().into_keys());
+            if !store.ledger.holds_inputs(files.collect()).await? {
+                contents::put_all(store, &layer.listing, &origin.source).await?;
+            }
         }
         Ok(())
     }

@@ -108,7 +108,7 @@ impl<'a> PendingCommit<'a> {
         if manifest.digest_only {
             return false;
         }
-        let (Task { run, digest }, policy) = (&finished.task, self.job.policy);
+        let (Task { run, digest, .. }, policy) = (&finished.task, self.job.policy);
         let differs = digest.is_some_and(|earlier| earlier != manifest.digest);
         if differs {
             counter!("tidelock_nondeterministic_seeds_total").increment(1);
@@ -192,11 +192,18 @@ impl<'a> PendingCommit<'a> {
         let kept = entries
             .iter()
             .filter(|(_, entry)| entry.result().is_some_and(|result| result.keeps_trace));
-        let (sweep, kept) =
+        let (sweep, mut kept) =
             (&self.runner.sweep, Vec::from_iter(kept.map(|(run, entry)| entry.to_body(run))));
         let mark = |run| Entry { attempt, event: Event::Unvouched }.to_body(run);
         let marks = Vec::from_iter(self.unvouched.iter().map(mark));
-        let mut bodies = if kept.is_empty() { Vec::new() } else { self.shelve(kept).await? };
+        let mut bodies = Vec::new();
+        if !kept.is_empty() {
+            for Task { run, doubt, .. } in &self.job.tasks {
+                let event = doubt.clone().map(|doubt| Event::Doubted(*doubt));
+                kept.extend(event.map(|event| Entry { attempt, event }.to_body(run)));
+            }
+            bodies = self.shelve([kept, marks.clone()].concat()).await?;
+        }
         bodies.extend(marks);
         bodies.extend(entries.iter().map(|(run, entry)| entry.to_body(run)));
         sweep.commit(bodies).await?;
@@ -204,7 +211,7 @@ impl<'a> PendingCommit<'a> {
         Ok(())
     }
 
-    /// Stores the archives as a blob that begins with their `results`. Returns its facts.
+    /// Stores the archives as a blob that begins with their `results`, and with what bears on their worth. Returns its facts.
     async fn shelve(self, results: Vec<Body>) -> Result<Vec<Body>> {
         let Self { runner, job, archives, folders, .. } = self;
         let (sweep, scratch) = (&runner.sweep, runner.scratch_folder()?);

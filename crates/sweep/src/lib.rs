@@ -59,9 +59,8 @@ pub use tidelock_runner::PackMode;
 pub use tidelock_store::bucket_as_shelf;
 pub use tidelock_store::{
     Audit, Auditor, Build, Collected, CopiedInputs, Definition, Error, ExpiredRun, History,
-    InputCensus, InputCount, InputRequest, Job, Layers, MAX_LEASE, Order, OrderId, Policy, Result,
-    RunName, RunResult, Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build,
-    receipts_folder,
+    InputRequest, Job, Layers, MAX_LEASE, Order, OrderId, Policy, Result, RunName, RunResult,
+    Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build, receipts_folder,
 };
 pub use worker::{Executor, Line, Stay, Worker};
 pub use workplace::Workplace;

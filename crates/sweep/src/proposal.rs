@@ -1,12 +1,12 @@
 //! A scenario on this machine becomes a sweep in a store.
 
 use tidelock_inputs::Hash;
-use tidelock_ledger::{Content, Fact};
+use tidelock_ledger::Fact;
 use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, source_of, version};
 use tidelock_scenario::{Course, Fork, Scenario};
 
-use crate::identity::{USE_ANOTHER, document_of, naming};
+use crate::identity::{USE_ANOTHER, naming};
 use crate::origin::Origin;
 use crate::outset::Outset;
 use crate::simulator::of_run;
@@ -54,6 +54,7 @@ impl Proposal {
             version: version().into(),
             path: scenario.absolute_path(),
             name: String::new(),
+            generation: 0,
             text: scenario.text().into(),
             course: Course { fork: scenario.fork(), ..scenario.course().clone() },
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
@@ -72,7 +73,7 @@ impl Proposal {
         let definition = self.definition.as_held_in(store);
         let sweep = match Sweep::find_with(store, Some(&self.definition)).await? {
             Some(sweep) => sweep,
-            None => start(store, self, document_of(&definition)).await?,
+            None => start(store, self).await?,
         };
         sweep.definition.require_version(version())?;
         match sweep.definition.difference(&definition) {
@@ -85,14 +86,22 @@ impl Proposal {
 }
 
 /// Returns the sweep that has got the name, which may be another's.
-async fn start(store: &Store, proposal: &Proposal, document: Content) -> Result<Sweep> {
-    for file in proposal.origin.side_files.iter() {
-        contents::put(store, file).await?;
-    }
-    contents::put_all(store, &proposal.definition.inputs, &proposal.origin.source).await?;
-    let fact =
-        Fact::of_sweep(document.hash, naming(store, &proposal.definition, fastrand::u64(..)));
+async fn start(store: &Store, proposal: &Proposal) -> Result<Sweep> {
+    let Proposal { definition, origin } = proposal;
+    let put_files = async || {
+        for file in origin.side_files.iter() {
+            contents::put(store, file).await?;
+        }
+        contents::put_all(store, &definition.inputs, &origin.source).await
+    };
+    put_files().await?;
+    let document = definition.new_document(store).await?;
+    let fact = Fact::of_sweep(document.hash, naming(store, definition, fastrand::u64(..)));
     store.ledger.put_input(document).await?;
     store.ledger.commit(vec![fact]).await?;
+    let files = definition.inputs.contents().into_keys().chain(definition.files());
+    if !store.ledger.holds_inputs(files.collect()).await? {
+        put_files().await?;
+    }
     Sweep::find(store).await?.ok_or_else(|| Error::Replaced(store.to_string()))
 }

@@ -46,7 +46,7 @@ impl Runner {
                         "it has its old digest, but not its verdict on this machine{texts}"
                     )));
                 }
-                let task = Task { run: run.clone(), digest: Some(result.digest) };
+                let task = Task { run: run.clone(), digest: Some(result.digest), doubt: None };
                 let finished = FinishedRun {
                     task,
                     is_rerun: true,

@@ -59,8 +59,7 @@ async fn give_up_damaged_facts(sweep: &Sweep) -> Result<()> {
         sweep.make_up_for_lost_layers(&[]).await?;
         layers.refresh().await?;
     }
-    let (watch, catalog) =
-        (sweep.watch_around_damage().await?, sweep.store.ledger.catalog().await?);
+    let (watch, catalog) = (sweep.watch_around_damage().await?, sweep.catalog().await?);
     let damage = layers.follower.damage().chain(watch.damage()).chain(catalog.damage_of(sweep.id));
     let give_up = |damaged: DamagedFact| {
         warn!("repairing the ledger, since {}", damaged.error());

@@ -1,7 +1,7 @@
-//! A fleet that the first release has left behind.
+//! Fleets that releases have left behind.
 //!
-//! The sample has its plans, its keeper's and its two shelves' folders, its user's receipts, and what
-//! `results --json` then printed. Of its inputs it has only the sweep's definition. Its keys were made for
+//! Each sample has its plans, its keeper's and its two shelves' folders, its user's receipts, and what
+//! `results --json` then printed. Of its inputs it has only the sweeps' definitions. Its keys were made for
 //! this test, and are good only on loopback.
 
 use std::fs::{self, File};
@@ -10,14 +10,19 @@ use std::path::PathBuf;
 use serde_json::{Value, json};
 use tidelock_ledger::Journal;
 use tidelock_tests::fleet::{Fleet, Layout, OWNER, Role};
-use tidelock_tests::{Bench, root};
+use tidelock_tests::{Bench, eventually, root};
 
 use crate::impostors::forge;
 use crate::rig::*;
 
 fn released_fleet() -> Fleet {
+    fleet_of("0.1.0")
+}
+
+fn fleet_of(release: &str) -> Fleet {
     let bench = Bench::default();
-    let sample = File::open(root().join("tests/tests/keepers/fleet-0.1.0.tar.zst")).unwrap();
+    let sample =
+        File::open(root().join(format!("tests/tests/keepers/fleet-{release}.tar.zst"))).unwrap();
     tar::Archive::new(zstd::Decoder::new(sample).unwrap()).unpack(bench.path("")).unwrap();
     fs::create_dir_all(bench.path(Bench::CACHE)).unwrap();
     fs::rename(bench.path("state"), bench.path(Bench::CACHE).join("state")).unwrap();
@@ -111,4 +116,41 @@ fn a_released_fleets_plans_can_be_replaced_and_revoked() {
     fleet.as_owner("results test").expect(2).says("revoked");
     bench.tidelock(&format!("results test --fleet {plans}/user-ann.json")).expect(0);
     fleet.as_reader("results test").expect(0);
+}
+
+#[test]
+fn the_second_releases_stores_are_all_there_and_one_can_be_deleted() {
+    let mut fleet = fleet_of("2d8b375");
+    fleet.back_up(A, "released");
+    start_and_expect_the_old_results(&mut fleet);
+    let seeds = |lines: &str| {
+        let lines = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        Vec::from_iter(lines.map(|line| ["seed", "state", "digests"].map(|key| line[key].clone())))
+    };
+    let expect_as_before = |fleet: &Fleet, store: &str| {
+        let before = fs::read_to_string(fleet.bench.path(format!("{store}.json"))).unwrap();
+        let now = fleet.as_reader(&format!("results {store} --json --all")).expect(0);
+        assert!(!now.stderr.contains("gone back"), "{}", now.stderr);
+        assert_eq!(seeds(&now.stdout), seeds(&before));
+    };
+    ["expired", "screened"].into_iter().for_each(|store| expect_as_before(&fleet, store));
+    let listed = fleet.bench.tidelock(&format!("fleet stores {OWNER}")).expect(0).stdout;
+    let names = listed.lines().skip(1).filter_map(|line| line.split(' ').next());
+    assert_eq!(Vec::from_iter(names), ["expired", "screened", "test"]);
+
+    fleet.bench.tidelock(&format!("fleet delete {OWNER} screened")).expect(0);
+    eventually("the journal shrinks", || fleet.count(A, "compacted the journal") > 0);
+    start_and_expect_the_old_results_again(&mut fleet);
+    expect_as_before(&fleet, "expired");
+
+    // The receipts of the release have all the facts of the deleted store.
+    fleet.restore(A, "released");
+    start_and_expect_the_old_results_again(&mut fleet);
+    fleet.as_reader("results screened").expect(2).says("has been deleted");
+}
+
+#[track_caller]
+fn start_and_expect_the_old_results_again(fleet: &mut Fleet) {
+    fs::remove_dir_all(fleet.bench.path("run")).unwrap();
+    start_and_expect_the_old_results(fleet);
 }

@@ -162,3 +162,25 @@ fn a_worker_cannot_have_the_keepers_delete_a_copy_or_retire_a_shelf() {
     crate::audit(&rig).expect(0);
     assert!(copies.iter().all(|copy| rig.is_intact(copy)));
 }
+
+#[test]
+fn a_shelf_reads_only_the_copy_that_a_keeper_lends_it_and_only_once() {
+    let (fleet, names) = (lone_shelf(), [new_name(), new_name()]);
+    names.iter().for_each(|name| assert_eq!(ask(&fleet, WORKER, name, "-T first"), "201"));
+    let lend = |plan, borrower: &str| {
+        let loan = serde_json::json!({ "copy": names[0]["/blobs/".len()..], "borrower": borrower });
+        ask(&fleet, plan, "/lend", &format!("-H Content-Type:application/json -d {loan}"))
+    };
+    let reads = || names.each_ref().map(|name| ask(&fleet, SHELF, name, ""));
+    for plan in [SHELF, OWNER, WORKER, READER] {
+        assert_eq!(lend(plan, "s2"), "403");
+        assert_eq!(
+            ["/list", "/hash", "/fetch"].map(|path| ask(&fleet, plan, path, "-d 0")),
+            ["403"; 3]
+        );
+    }
+    assert_eq!(lend(KEEPER, "s3"), "200");
+    assert_eq!(reads(), ["403", "403"]);
+    assert_eq!(lend(KEEPER, "s2"), "200");
+    assert_eq!([reads(), reads()], [["200", "403"], ["403", "403"]]);
+}

@@ -246,3 +246,17 @@ fn the_status_misses_no_copy_that_another_file_has_replaced() {
     rig.status().expect(1);
     eventually("the loss is known", || report(&rig)["lost_runs"] == 1);
 }
+
+#[test]
+fn an_emptied_shelfs_copies_go_from_shelf_to_shelf() {
+    let mut rig = Rig::with_shelves(3);
+    (0..12).for_each(|seed| drop(rig.store(seed, 600_000, false)));
+    let lost = rig.sound_copies().concat().iter().filter(|copy| copy.shelf == "s1").count() as u64;
+    rig.wipe(Node::Shelf(0));
+    rig.start(Node::Shelf(0));
+    rig.wait_until_whole();
+    rig.assert_all_are_there(12);
+    assert!(!rig.log(Node::Keeper(0)).contains(r#""is_relayed":true"#));
+    let report = report(&rig);
+    assert!(lost > 0 && report["repaired_bytes"].as_u64() >= Some(lost * 600_000), "{report}");
+}

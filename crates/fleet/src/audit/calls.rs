@@ -17,7 +17,7 @@ use super::inventory::{BlobKey, Finding, Inventory, Reach};
 use super::mirrors::Mirror;
 use super::report::unvouched_blobs;
 use super::rotation::Rotation;
-use super::steps::Case;
+use super::steps::{Case, Step};
 use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report};
 use crate::shelves::{COPIES, Listed};
 use crate::{Address, Client, Member, Role, locked};
@@ -30,7 +30,7 @@ const REPORT: &str = "/shelves/report";
 const READ_EVERYTHING: &str = "/shelves/read";
 const UNVOUCHED: &str = "/shelves/unvouched";
 
-const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
+pub(super) const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
 /// For a keeper that is silent. It may take [`REPORT_WAIT`] over a report.
 const CALL_PATIENCE: Duration = Duration::from_secs(7);
 const REPORT_WAIT: Duration = PROBE_INTERVAL.saturating_add(PROBE_PATIENCE).saturating_add(POLL);
@@ -44,8 +44,8 @@ const REPORT_SAMPLE: u32 = 1000;
 /// The same for any command that lists results from a bucket.
 const BUCKET_SAMPLE: u32 = 32;
 
-type Answer<T> = std::result::Result<Json<T>, Refusal>;
-type Refusal = (StatusCode, String);
+pub(super) type Answer<T> = std::result::Result<Json<T>, Refusal>;
+pub(super) type Refusal = (StatusCode, String);
 
 /// Tells the keepers that the calling shelf is at `address`.
 pub(crate) async fn join(keepers: &Client, address: &Address) -> Result<()> {
@@ -106,6 +106,7 @@ pub(super) fn routes(audit: Arc<Audit>) -> Router {
         .route(REPORT, post(on_report))
         .route(READ_EVERYTHING, post(on_read_everything))
         .route(UNVOUCHED, post(on_unvouched))
+        .merge(super::stores::routes())
         .with_state(audit)
 }
 
@@ -205,9 +206,6 @@ async fn on_unvouched(
 ) -> Answer<Vec<Hash>> {
     admit(&caller, &CLIENTS)?;
     let asked_at = audit.catch_up().await.map_err(try_again)?;
-    if !audit.inventory().is_known(sweep) {
-        return Err(refuse("the fleet has no such sweep".into()));
-    }
     let probed = timeout(VOUCHING_WAIT, until_probed(&audit, asked_at));
     if let (Some(problem), _) = tokio::join!(bucket_problem(&audit), probed) {
         return Err(refuse(problem));
@@ -215,6 +213,9 @@ async fn on_unvouched(
     loop {
         {
             let mut inventory = audit.inventory();
+            if !inventory.is_known(sweep) {
+                return Err(refuse("the fleet has no such sweep".into()));
+            }
             inventory.heed_shelves(Instant::now());
             if let Some(blobs) = unvouched_blobs(&inventory, sweep, asked_at) {
                 if audit.bucket.is_some() {
@@ -249,19 +250,27 @@ async fn on_read_everything(
     let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
     // A shelf that has not been probed yet would seem to need nothing.
     until_probed(&audit, asked_at).await;
+    let has_listed = locked(&audit.strays).listed_at >= Some(asked_at);
+    if !has_listed {
+        audit.want_strays(asked_at);
+    }
+    if has_listed {
+        // The orders to delete strays may be among the latest facts.
+        timeout(VOUCHING_WAIT, audit.until_all_claims_known()).await.ok();
+    }
     let (mut inventory, now) = (audit.inventory(), Instant::now());
     inventory.heed_shelves(now);
     let capacity = inventory.capacity();
     let is_needy = |key: &BlobKey| {
-        inventory.knew(*key, asked_at)
-            && Case::new(&inventory, &capacity, *key, now).promising_step().is_some()
+        let step = Case::new(&inventory, &capacity, *key, now).promising_step();
+        step.is_some_and(|step| inventory.knew(*key, asked_at) || matches!(step, Step::Delete(_)))
     };
     let unread = inventory.unaudited(asked_at).map(|sweep| {
         inventory.summaries.get(&sweep).map_or(1, |summary| summary.tally.blobs.max(1) as usize)
     });
     let unfinished = inventory.summaries.values().map(|summary| summary.unfinished_blobs);
     let closed: usize = unread.chain(unfinished).sum();
-    Ok(Json(unsettled(&inventory).filter(is_needy).count() + closed))
+    Ok(Json(unsettled(&inventory).filter(is_needy).count() + closed + usize::from(!has_listed)))
 }
 
 /// The blobs of the open sweeps that may need a step.
@@ -319,15 +328,15 @@ async fn until_looked_at(audit: &Audit, time: Instant, checked_since: Instant) {
     }
 }
 
-fn admit(caller: &Member, roles: &[Role]) -> std::result::Result<(), Refusal> {
+pub(super) fn admit(caller: &Member, roles: &[Role]) -> std::result::Result<(), Refusal> {
     let refusal = || (StatusCode::FORBIDDEN, format!("the role {} may not ask that", caller.role));
     if roles.contains(&caller.role) { Ok(()) } else { Err(refusal()) }
 }
 
-fn refuse(problem: String) -> Refusal {
+pub(super) fn refuse(problem: String) -> Refusal {
     (StatusCode::BAD_REQUEST, problem)
 }
 
-fn try_again(error: tidelock_ledger::Error) -> Refusal {
+pub(super) fn try_again(error: tidelock_ledger::Error) -> Refusal {
     (StatusCode::SERVICE_UNAVAILABLE, error.to_string())
 }

@@ -73,7 +73,19 @@ impl Audit {
         self.judge(key, copy, depth, began, seen).await
     }
 
-    async fn look(&self, copy: &BlobCopy, depth: Depth, on_progress: impl Fn()) -> Result<()> {
+    pub(super) async fn look(
+        &self,
+        copy: &BlobCopy,
+        depth: Depth,
+        on_progress: impl Fn(),
+    ) -> Result<()> {
+        if depth == Depth::Bytes && self.bucket.is_none() {
+            match self.wire.check(&self.shelf_of(copy), copy, &on_progress).await {
+                // A shelf of an earlier version computes no hashes.
+                Err(Error::Refused(_)) => {}
+                checked => return checked,
+            }
+        }
         let bytes = match depth {
             Depth::Bytes => checked(self.read(copy, None).await?, copy.blob, &copy.key()),
             // Any read fails unless the copy has its size.
@@ -101,14 +113,18 @@ impl Audit {
         self.inventory().blame(sweep, copy, blame);
     }
 
-    async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream> {
+    pub(super) async fn read(
+        &self,
+        copy: &BlobCopy,
+        range: Option<Range<u64>>,
+    ) -> Result<ByteStream> {
         match &self.bucket {
             Some(bucket) => bucket.read(copy, range).await,
             None => self.wire.get(&self.shelf_of(copy), copy, range).await,
         }
     }
 
-    async fn delete(&self, order: &DeletionOrder) -> Result<()> {
+    pub(super) async fn delete(&self, order: &DeletionOrder) -> Result<()> {
         match &self.bucket {
             Some(bucket) => bucket.delete(order).await,
             None => self.wire.delete(&self.shelf_of(order.copy()), order.copy()).await,
@@ -128,19 +144,31 @@ impl Audit {
         count: usize,
     ) -> Result<()> {
         let _turn = self.transfers.acquire().await;
-        // A relay that fails doesn't show which end is at fault.
-        if self.examine(key, source, Depth::Bytes).await? != Verdict::Present {
-            return Ok(());
-        }
         fastrand::shuffle(&mut shelves);
-        let from = self.shelf_of(source);
-        let relay = |to, progress| self.wire.relay(&from, source, to, progress);
-        let mut placed = place(&shelves, (1, count), source.bytes, relay).await;
+        let (from, began) = (self.shelf_of(source), Instant::now());
+        let transfer = |to, progress| self.wire.transfer(&from, source, to, progress);
+        let mut placed =
+            place(&shelves[..shelves.len().min(count + 2)], (1, count), source.bytes, transfer)
+                .await;
+        let is_relayed = placed.copies.is_empty();
+        if is_relayed {
+            // That doesn't show which end is at fault. And the shelves may be unable to reach each other.
+            if self.examine(key, source, Depth::Bytes).await? != Verdict::Present {
+                return Ok(());
+            }
+            let _turn = self.relays.acquire().await;
+            let relay = |to, progress| self.wire.relay(&from, source, to, progress);
+            placed = place(&shelves, (1, count), source.bytes, relay).await;
+        } else {
+            self.judge(key, source, Depth::Bytes, began, Ok(())).await?;
+        }
         if placed.copies.is_empty() {
             return Err(placed.errors.pop().expect("a shelf was tried"));
         }
         for (shelf, _) in &placed.copies {
-            info!(blob = %key.blob, from = source.shelf, to = shelf.name, "copied");
+            info!(blob = %key.blob, from = source.shelf, to = shelf.name, is_relayed, "copied");
+            let (copies, bytes) = &mut self.inventory().repaired;
+            (*copies, *bytes) = (*copies + 1, *bytes + source.bytes);
         }
         self.record(key, placed.copies.into_iter().map(|(_, copy)| Body::Copy(copy)).collect())
             .await

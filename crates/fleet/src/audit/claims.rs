@@ -44,6 +44,35 @@ impl Claims {
         }
     }
 
+    /// Returns where the claim on `copy` is, if there is one.
+    fn find(&self, copy: Id) -> Option<(u16, usize)> {
+        let hash = self.hasher.hash_one(copy);
+        let list = self.lists.get(&(hash as u16))?;
+        let place = list.binary_search_by_key(&(hash >> NUMBER_BITS), |claim| claim >> NUMBER_BITS);
+        Some((hash as u16, place.ok()?))
+    }
+
+    /// Whether some sweep may name `copy`.
+    pub fn has(&self, copy: Id) -> bool {
+        self.find(copy).is_some()
+    }
+
+    /// Drops the claim of the deleted `sweep` on `copy`. Returns whether no other sweep names that.
+    pub fn release(&mut self, sweep: Hash, copy: Id) -> bool {
+        let Some((list, place)) = self.find(copy) else { return true };
+        let list = self.lists.get_mut(&list).expect("it has just been found");
+        let is_own = self.numbers.get(&sweep) == Some(&(list[place] % (1 << NUMBER_BITS)));
+        if !is_own || self.contested.contains(&copy) {
+            return false;
+        }
+        list.remove(place);
+        if list.len() < list.capacity() / 2 {
+            list.shrink_to_fit();
+        }
+        self.count -= 1;
+        true
+    }
+
     /// Whether more than one sweep names `copy`. What is spare to one may be the other's last.
     pub fn is_contested(&self, copy: Id) -> bool {
         self.contested.contains(&copy)

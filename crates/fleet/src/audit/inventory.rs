@@ -1,7 +1,7 @@
 //! All that the audit knows: what the ledger says, and what it has seen for itself in this term. It
 //! does no IO, and is told the time.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Id, Standing};
@@ -40,7 +40,12 @@ pub struct Inventory {
     pub overdue: Ring,
     /// The sweeps of which the ledger has facts that are still to be applied.
     pub behind: BTreeMap<Hash, Lag>,
+    pub deleted: HashSet<Hash>,
+    /// Those of them that it has yet to forget.
+    pub departing: BTreeSet<Hash>,
     pub claims: Claims,
+    /// The copies that the audit has made in this term, and their bytes.
+    pub repaired: (u64, u64),
     /// Whether each sweep that there was at the election has been read. Until then no copy is known to be spare.
     pub has_read_all: bool,
     pub shelves: BTreeMap<String, Shelf>,
@@ -183,6 +188,9 @@ impl Inventory {
             summaries: BTreeMap::new(),
             overdue: Ring::default(),
             behind: BTreeMap::new(),
+            deleted: HashSet::new(),
+            departing: BTreeSet::new(),
+            repaired: (0, 0),
             claims: Claims::default(),
             has_read_all: false,
             shelves: BTreeMap::new(),

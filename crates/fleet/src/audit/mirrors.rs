@@ -4,12 +4,12 @@
 //! Such a *mirror* is only a cache. The ledger never hears of it, a worker believes it only by its hash,
 //! and one that gets nothing from it goes back to the keepers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use tidelock_ledger::{BlobCopy, Content, Error, Hash, Ledger, Result};
+use tidelock_ledger::{BlobCopy, Content, Error, Hash, Id, Ledger, Result};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -34,6 +34,7 @@ pub(super) struct Mirrors {
     wire: Wire,
     crowds: Mutex<HashMap<Hash, Weak<Crowd>>>,
     writes: Semaphore,
+    in_use: Arc<Mutex<HashSet<Id>>>,
 }
 
 struct Crowd {
@@ -45,7 +46,12 @@ struct Crowd {
 
 impl Mirrors {
     pub fn new(ledger: Arc<dyn Ledger>, wire: Wire) -> Self {
-        Self { ledger, wire, crowds: Mutex::default(), writes: Semaphore::new(WRITES_AT_ONCE) }
+        let (crowds, in_use) = Default::default();
+        Self { ledger, wire, crowds, writes: Semaphore::new(WRITES_AT_ONCE), in_use }
+    }
+
+    pub fn is_in_use(&self, copy: Id) -> bool {
+        locked(&self.in_use).contains(&copy)
     }
 
     /// Returns where one more worker is to read `input`, or `None` for the keepers.
@@ -84,8 +90,11 @@ impl Mirrors {
         let copy = self.wire.put(shelf, content, Progress::new()).await?;
         info!(%input, shelf = shelf.name, "mirrored");
         let (wire, shelf, doomed) = (self.wire.clone(), shelf.clone(), copy.clone());
+        let in_use = self.in_use.clone();
+        locked(&in_use).insert(copy.id);
         tokio::spawn(async move {
             sleep(MIRROR_LIFE).await;
+            locked(&in_use).remove(&doomed.id);
             while wire.delete(&shelf, &doomed).await.is_err() {
                 sleep(MIRROR_LIFE).await;
             }

@@ -4,10 +4,13 @@
 //! rules in [`steps`] say what is to be done for a blob, and [`chores`] does that. A blob is held against
 //! the rules only when something has changed for it, and only a few [`sweeps`] are in memory at a time.
 //! Nothing but facts outlasts a term, so a new keeper goes through all sweeps once, and checks every copy's size.
+//!
+//! It also lists and deletes [`stores`], does the [`clearing`] after that, and looks for [`strays`].
 
 mod calls;
 mod chores;
 mod claims;
+mod clearing;
 mod divergence;
 mod inventory;
 mod mirrors;
@@ -16,6 +19,8 @@ mod ring;
 mod rotation;
 mod screening;
 mod steps;
+mod stores;
+mod strays;
 mod sweeps;
 #[cfg(test)]
 mod tests;
@@ -27,6 +32,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tidelock_ledger::{Body, Fact, Follower, Hash, Id, Ledger, OnDamage, Result, Shelves, Topic};
+use tidelock_store::Census;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -39,8 +45,10 @@ use self::mirrors::Mirrors;
 pub use self::report::{Condition, Report, ShelfReport};
 use self::ring::Ring;
 use self::screening::BucketListing;
-use crate::keeper::{Duty, MakeDuty, OwnLedger, Term};
+pub use self::stores::{Contents, StoreReport, delete, retain, stores};
+use crate::keeper::{Duty, Inputs, MakeDuty, OwnLedger, Term};
 use crate::shelves::Wire;
+use crate::wire::Position;
 use crate::{Plan, Server, locked};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,7 +56,9 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(3);
 /// How soon a shelf that has joined is probed.
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const TRANSFERS_AT_ONCE: usize = 4;
+/// So many copies are made at once for each shelf, and so many of all pass through the keeper.
+const TRANSFERS_PER_SHELF: usize = 2;
+const RELAYS_AT_ONCE: usize = 4;
 
 struct Audit {
     ledger: Arc<dyn Ledger>,
@@ -65,14 +75,20 @@ struct Audit {
     catalog_read: SetOnce<()>,
     /// The same for each open sweep.
     followers: Mutex<BTreeMap<Hash, Follower>>,
-    /// Of so many facts of the keeper's journal it has heard which sweeps they are about.
-    heard: Mutex<u64>,
+    /// Up to here in the keeper's journal it has heard which sweeps the facts are about.
+    heard: Mutex<Position>,
     /// The sweeps that are to be read at once.
     urgent: Mutex<Ring>,
     has_work: Notify,
     /// When each status first asked that is still waiting for sizes to be checked.
     size_demands: Mutex<HashMap<Id, Instant>>,
     transfers: Semaphore,
+    relays: Semaphore,
+    census: Census,
+    inputs: Inputs,
+    /// Has the retention applied, and deleted stores cleared away, at once.
+    chores_of_stores: Notify,
+    strays: Mutex<strays::Schedule>,
     mirrors: Mirrors,
     /// Has each shelf probed again at once.
     probe_now: Notify,
@@ -88,7 +104,11 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
             mirrors: Mirrors::new(term.ledger.clone(), wire.clone()),
             catalog: term.ledger.follow(Topic::Catalog).on_damage(OnDamage::GoOn).into(),
             catalog_read: SetOnce::new(),
-            heard: term.own.facts.position().count.into(),
+            heard: term.own.facts.position().into(),
+            census: Census::new(term.ledger.clone()),
+            inputs: term.inputs,
+            chores_of_stores: Notify::new(),
+            strays: Mutex::default(),
             ledger: term.ledger,
             own: term.own,
             inventory: Inventory::new(&planned, bucket.is_some(), Instant::now()).into(),
@@ -99,7 +119,8 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
             urgent: Mutex::default(),
             has_work: Notify::new(),
             size_demands: Mutex::default(),
-            transfers: Semaphore::new(TRANSFERS_AT_ONCE),
+            transfers: Semaphore::new(0),
+            relays: Semaphore::new(RELAYS_AT_ONCE),
             probe_now: Notify::new(),
             retiring: tokio::sync::Mutex::default(),
         });
@@ -117,10 +138,14 @@ impl Audit {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().work());
         tasks.spawn(self.clone().follow_catalog());
+        tasks.spawn(self.clone().follow_deletions());
+        tasks.spawn(self.clone().clear_forever());
+        tasks.spawn(self.clone().find_strays_forever());
         let mut probed = BTreeSet::new();
         while tasks.try_join_next().is_none() {
             for shelf in self.inventory().shelves.values() {
                 if probed.insert(shelf.server.name.clone()) {
+                    self.transfers.add_permits(TRANSFERS_PER_SHELF);
                     tasks.spawn(self.clone().probe(shelf.server.clone()));
                 }
             }
@@ -131,6 +156,7 @@ impl Audit {
     fn apply(&self, fact: &Fact) {
         let (mut inventory, now) = (self.inventory(), Instant::now());
         match (fact.sweep, &fact.body) {
+            (Some(sweep), _) if inventory.has_forgotten(sweep) => {}
             (Some(sweep), Body::Named(_)) if !inventory.is_known(sweep) => {
                 inventory.fall_behind(sweep, now);
                 inventory.overdue.push(sweep);

@@ -38,6 +38,13 @@ pub struct Report {
     pub oldest_read_s: Option<u64>,
     /// How long ago the keeper was elected. It knows of no audit before that.
     pub term_s: u64,
+    #[serde(default)]
+    pub stores: u64,
+    /// The copies that the keeper has had made since then, and their bytes.
+    #[serde(default)]
+    pub repaired_copies: u64,
+    #[serde(default)]
+    pub repaired_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +86,8 @@ pub(super) struct Tally {
     pub short_blobs: u64,
     pub lost_runs: u64,
     pub irreplaceable_runs: u64,
+    /// Of all sound copies.
+    pub bytes: u64,
     copies: u64,
     unread_copies: u64,
     /// This and the next two are of all sound copies that have been seen, whether or not they stay.
@@ -161,6 +170,8 @@ impl Tally {
         }
         self.has_unvouched_blobs |= is_unvouched(case, |_| true);
         for seen in &case.copies {
+            self.bytes =
+                self.bytes.saturating_add(if seen.is_sound() { seen.copy.bytes } else { 0 });
             let Some(finding) = seen.finding.filter(|it| it.verdict != Verdict::Absent) else {
                 continue;
             };
@@ -194,6 +205,10 @@ impl Report {
         let shelves = shelves.into_iter().map(|shelf| ShelfReport::new(inventory, shelf)).collect();
         let mut report =
             Self { shelves, term_s: (now - inventory.began).as_secs(), ..Self::default() };
+        let unread = inventory.behind.keys().filter(|&&sweep| !inventory.has_read(sweep));
+        report.stores =
+            (inventory.sweeps.len() + inventory.summaries.len() + unread.count()) as u64;
+        (report.repaired_copies, report.repaired_bytes) = inventory.repaired;
         for &sweep in inventory.sweeps.keys() {
             report.add(&Tally::of(inventory, sweep, asked_at, now), checked_since, now);
         }

@@ -10,9 +10,9 @@ use super::inventory::{Depth, Inventory, Verdict};
 use super::report::Tally;
 
 const DAY: Duration = Duration::from_hours(24);
-/// All shelves together are read this quickly, so 36 TB take 13 days.
+/// Each two shelves are read this quickly, so shelves of 4 TB take three days however many there are.
 const BYTES_PER_SECOND: f64 = 32e6;
-/// What any look counts as, which makes 100 of them a second.
+/// What any look counts as, which makes 100 of them a second for two shelves.
 const BYTES_PER_LOOK: f64 = BYTES_PER_SECOND / 100.0;
 /// So that one turn doesn't hold the inventory for long. A step passes one copy or one sweep.
 const MAX_STEPS_PER_TURN: usize = 2000;
@@ -52,8 +52,10 @@ impl Rotation {
     }
 
     pub fn turn(&mut self, inventory: &mut Inventory, now: Instant) {
-        let earned = (now - self.credited_at).as_secs_f64() * BYTES_PER_SECOND;
-        (self.credit, self.credited_at) = ((self.credit + earned).min(BYTES_PER_SECOND), now);
+        let serving = inventory.shelves.len().saturating_sub(inventory.retired.len());
+        let rate = BYTES_PER_SECOND * (serving as f64 / 2.0).max(1.0);
+        let earned = (now - self.credited_at).as_secs_f64() * rate;
+        (self.credit, self.credited_at) = ((self.credit + earned).min(rate), now);
         self.spend(inventory, now);
     }
 

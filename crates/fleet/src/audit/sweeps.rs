@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Holdings, Id, Standing};
+use tidelock_ledger::{BlobCopy, Body, Event, Fact, Hash, Holdings, Id, Standing};
 use tokio::time::Instant;
 
 use super::divergence::Divergences;
@@ -15,6 +15,7 @@ use super::inventory::{BlobKey, Capacity, Finding, Inventory, Reach, Record, Ver
 use super::report::Tally;
 use super::ring::Ring;
 use super::steps::Case;
+use super::stores::Contents;
 
 /// A sweep stays open for so long after it had news or was asked about, and for so long while all its steps fail.
 const STAY: Duration = Duration::from_secs(60);
@@ -31,12 +32,14 @@ pub struct OpenSweep {
     pub busy: BTreeSet<Hash>,
     /// How many it has in the ledger, which is a measure of its memory.
     pub facts: usize,
+    pub contents: Contents,
     pub wanted_at: Option<Instant>,
     pub progressed_at: Instant,
 }
 
 pub struct Summary {
     pub tally: Tally,
+    contents: Contents,
     pub closed_at: Instant,
     /// For how many blobs a promising step may have been left, because the sweep had to make way.
     pub unfinished_blobs: usize,
@@ -56,6 +59,7 @@ impl OpenSweep {
             needy,
             busy,
             facts,
+            contents: Contents::default(),
             wanted_at,
             progressed_at,
         }
@@ -65,7 +69,14 @@ impl OpenSweep {
     pub fn apply(&mut self, fact: &Fact, known_at: Instant) {
         let is_sound = |holdings: &Holdings, copy| holdings.standing(copy) == Standing::Sound;
         let judged = match &fact.body {
-            Body::Attempt(attempt) => return self.divergences.apply(attempt),
+            Body::Attempt(attempt) => {
+                if let Event::Ran(ran) | Event::Screened(ran) = &attempt.event {
+                    let ended_ms = attempt.id.started_ms.saturating_add(ran.took_ms);
+                    self.contents.last_result_ms = self.contents.last_result_ms.max(Some(ended_ms));
+                    self.contents.results += u64::from(!ran.is_rerun);
+                }
+                return self.divergences.apply(attempt);
+            }
             Body::Copy(copy) => {
                 self.records.entry(copy.id).or_insert(Record::new(copy.blob, known_at));
                 None
@@ -164,6 +175,7 @@ impl Inventory {
         let summary = Summary {
             exceptions: exceptions.map(|copy| (copy.id, open.records[&copy.id].clone())).collect(),
             tally: Tally::of(self, sweep, now, now),
+            contents: open.contents,
             closed_at: now,
             unfinished_blobs: open.changed.iter().chain(open.needy[0].iter()).count(),
         };
@@ -172,6 +184,34 @@ impl Inventory {
         }
         self.summaries.insert(sweep, summary);
         self.sweeps.remove(&sweep).expect("it is open")
+    }
+
+    /// Drops all that it knows of a deleted sweep that has no busy blob, but for its claims.
+    pub fn forget(&mut self, sweep: Hash) -> Option<OpenSweep> {
+        self.departing.remove(&sweep);
+        self.summaries.remove(&sweep);
+        self.behind.remove(&sweep);
+        self.overdue.remove(sweep);
+        self.sweeps.remove(&sweep)
+    }
+
+    pub fn has_forgotten(&self, sweep: Hash) -> bool {
+        self.deleted.contains(&sweep) && !self.departing.contains(&sweep)
+    }
+
+    /// Returns `None` if the sweep has not been read yet.
+    pub fn contents_of(&self, sweep: Hash, now: Instant) -> Option<Contents> {
+        let with = |tally: &Tally, contents| Contents {
+            bytes: tally.bytes,
+            lost_runs: tally.lost_runs + tally.irreplaceable_runs,
+            ..contents
+        };
+        match self.sweeps.get(&sweep) {
+            Some(open) => Some(with(&Tally::of(self, sweep, now, now), open.contents)),
+            None => {
+                self.summaries.get(&sweep).map(|summary| with(&summary.tally, summary.contents))
+            }
+        }
     }
 
     /// Whether the summary may be wrong by now, because a shelf has changed or a reading has been demanded.

@@ -15,6 +15,7 @@ use super::rotation::Rotation;
 use super::sweeps::OpenSweep;
 use super::{Audit, RETRY_PAUSE};
 use crate::locked;
+use crate::wire::Position;
 
 const TICK: Duration = Duration::from_millis(200);
 /// A large fact that is damaged may come back, of which the ledger has no news.
@@ -26,7 +27,9 @@ const MAX_OPEN_FACTS: usize = 100_000;
 const READINGS_AT_ONCE: usize = 32;
 const SCREENINGS_AT_ONCE: usize = 8;
 const BLOBS_PER_SCREENING: usize = 1000;
+/// So many blobs are tended at once, and so many for each shelf if that is more.
 const CHORES_AT_ONCE: usize = 32;
+const CHORES_PER_SHELF: usize = 4;
 
 struct Work {
     audit: Arc<Audit>,
@@ -75,7 +78,7 @@ impl Audit {
                 }),
                 Some(ended) = work.screenings.join_next() => ended,
                 Some(ended) = work.chores.join_next() => ended,
-                () = self.own.until_more_than(heard) => Ok(()),
+                () = self.own.until_more_than(heard.count) => Ok(()),
                 () = self.has_work.notified() => Ok(()),
                 () = sleep_until(next_tick) => Ok(()),
             };
@@ -85,8 +88,8 @@ impl Audit {
         }
     }
 
-    /// Notes the sweeps of which the keeper's journal has got facts. Returns how many facts it has.
-    pub(super) fn hear_news(&self) -> u64 {
+    /// Notes the sweeps of which the keeper's journal has got facts. Returns the journal's position.
+    pub(super) fn hear_news(&self) -> Position {
         let (mut inventory, mut heard) = (self.inventory(), locked(&self.heard));
         for sweep in self.own.facts.take_changed_sweeps(&mut heard) {
             if inventory.is_known(sweep) {
@@ -99,6 +102,9 @@ impl Audit {
 
     /// Has `sweep` opened and brought up to date, whether or not there is room.
     pub(super) fn read_soon(&self, inventory: &mut Inventory, sweep: Hash) {
+        if inventory.deleted.contains(&sweep) {
+            return;
+        }
         inventory.overdue.remove(sweep);
         locked(&self.urgent).push(sweep);
         self.has_work.notify_one();
@@ -164,8 +170,8 @@ impl Work {
         for rotation in self.rotations.iter_mut().filter(|_| is_tick) {
             rotation.turn(inventory, now);
         }
+        let mut closed = self.forget_deleted(inventory);
         let leaving = self.leaving(inventory, now);
-        let mut closed = Vec::new();
         for sweep in &leaving {
             if inventory.sweeps[sweep].busy.is_empty() {
                 closed.push(inventory.close(*sweep, now));
@@ -175,11 +181,26 @@ impl Work {
         self.begin_readings(inventory, now);
         let mut sweeps = Vec::from_iter(inventory.sweeps.keys().copied());
         sweeps.retain(|sweep| !leaving.contains(sweep) && inventory.sweeps[sweep].has_work());
+        sweeps.retain(|sweep| !inventory.departing.contains(sweep));
         // So that neither a long repair nor steps that keep failing hold up the other sweeps.
         fastrand::shuffle(&mut sweeps);
         self.begin_screenings(inventory, &sweeps);
         self.begin_chores(inventory, &sweeps);
         closed
+    }
+
+    /// Returns those of the deleted sweeps that were open, and have now been forgotten.
+    fn forget_deleted(&self, inventory: &mut Inventory) -> Vec<OpenSweep> {
+        let mut forgotten = Vec::new();
+        for sweep in inventory.departing.clone() {
+            let is_busy = inventory.sweeps.get(&sweep).is_some_and(|open| !open.busy.is_empty());
+            locked(&self.audit.urgent).remove(sweep);
+            if !is_busy && !self.being_read.contains(&sweep) {
+                locked(&self.audit.followers).remove(&sweep);
+                forgotten.extend(inventory.forget(sweep));
+            }
+        }
+        forgotten
     }
 
     fn is_in_rotation(&self, sweep: Hash) -> bool {
@@ -215,7 +236,7 @@ impl Work {
         waiting.into_iter().for_each(|sweep| urgent.push(sweep));
         while !inventory.overdue.is_empty() && self.has_room(inventory, now) {
             let sweep = inventory.overdue.pop().expect("it isn't empty");
-            if !inventory.sweeps.contains_key(&sweep) {
+            if !inventory.sweeps.contains_key(&sweep) && !inventory.deleted.contains(&sweep) {
                 self.begin_reading(sweep, false);
             }
         }
@@ -263,9 +284,10 @@ impl Work {
 
     /// Promising steps come first.
     fn begin_chores(&mut self, inventory: &mut Inventory, sweeps: &[Hash]) {
+        let limit = CHORES_AT_ONCE.max(CHORES_PER_SHELF * inventory.shelves.len());
         for queue in 0..2 {
-            for &sweep in sweeps.iter().cycle().take(sweeps.len() * CHORES_AT_ONCE) {
-                if self.chores.len() >= CHORES_AT_ONCE {
+            for &sweep in sweeps.iter().cycle().take(sweeps.len() * limit) {
+                if self.chores.len() >= limit {
                     return;
                 }
                 let open = inventory.open_sweep(sweep);

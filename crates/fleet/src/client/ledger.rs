@@ -57,6 +57,21 @@ impl Ledger for Client {
         Ok(page)
     }
 
+    fn has_excerpts(&self) -> bool {
+        true
+    }
+
+    async fn holds_inputs(&self, hashes: Vec<Hash>) -> Result<bool> {
+        for batch in hashes.chunks(HASHES_AT_ONCE) {
+            let body = wire::encode(&batch);
+            let fill = |request: RequestBuilder| request.body(body.clone());
+            if !wire::decode::<bool>(&self.post(wire::HOLD_INPUTS, CALL_TIMEOUT, &fill).await?.0)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     async fn put_input(&self, content: Content) -> Result<()> {
         self.on_any_keeper(|keeper| self.bring_input(keeper, &content)).await
     }

@@ -1,6 +1,5 @@
 //! The dispatcher of the elected keeper, behind its routes.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -9,11 +8,11 @@ use axum::routing::post;
 use axum::{Extension, Json, Router};
 use tidelock_dispatch::{Answer, Call, Office, Overview, Standing};
 use tidelock_ledger::Hash;
-use tidelock_store::{InputCensus, OrderId, Terms};
+use tidelock_store::{OrderId, Terms};
 
-use super::{CALL, INCOMPLETE, OVERVIEW, SHORT_KEEPERS, STANDING};
+use super::{CALL, OVERVIEW, STANDING};
 use crate::Role;
-use crate::keeper::{Duty, Inputs, MakeDuty, Term};
+use crate::keeper::{Duty, MakeDuty, Term};
 
 const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
 
@@ -25,12 +24,9 @@ pub fn duty() -> MakeDuty {
 }
 
 fn begin(term: Term) -> Duty {
-    let census = Arc::new(InputCensus::new(term.ledger.clone()));
     let office = Office::new(term.ledger);
     let routes = Router::new().route(CALL, post(call)).route(STANDING, post(standing));
     let routes = routes.route(OVERVIEW, post(overview)).with_state(office.clone());
-    let routes = routes.route(INCOMPLETE, post(incomplete_sweeps).with_state(census.clone()));
-    let routes = routes.route(SHORT_KEEPERS, post(short_keepers).with_state((census, term.inputs)));
     Duty { routes, task: Box::pin(async move { match office.run().await {} }) }
 }
 
@@ -58,22 +54,6 @@ async fn overview(
 ) -> Reply<Overview> {
     require(role, &CLIENTS)?;
     Ok(Json(office.overview()))
-}
-
-async fn incomplete_sweeps(
-    State(census): State<Arc<InputCensus>>,
-    Extension(role): Extension<Role>,
-) -> Reply<BTreeSet<String>> {
-    require(role, &CLIENTS)?;
-    Ok(Json(census.count().await.map_err(try_again)?.incomplete_sweeps))
-}
-
-async fn short_keepers(
-    State((census, inputs)): State<(Arc<InputCensus>, Inputs)>,
-    Extension(role): Extension<Role>,
-) -> Reply<BTreeMap<String, usize>> {
-    require(role, &CLIENTS)?;
-    Ok(Json(inputs.short_keepers(&census.count().await.map_err(try_again)?.kept).await))
 }
 
 fn try_again(error: impl ToString) -> (StatusCode, String) {

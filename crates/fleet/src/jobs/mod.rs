@@ -13,6 +13,7 @@ pub use self::worker::{WorkerOptions, serve};
 
 const CALL: &str = "/jobs/call";
 const STANDING: &str = "/jobs/standing";
-const INCOMPLETE: &str = "/jobs/incomplete";
-const SHORT_KEEPERS: &str = "/jobs/short-keepers";
+/// The audit answers these two.
+pub(crate) const INCOMPLETE: &str = "/jobs/incomplete";
+pub(crate) const SHORT_KEEPERS: &str = "/jobs/short-keepers";
 const OVERVIEW: &str = "/jobs/overview";

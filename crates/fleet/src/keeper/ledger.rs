@@ -7,12 +7,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tidelock_ledger::{
-    ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
+    Body, ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::facts::{Facts, TopicPage};
-use super::index::Part;
+use super::facts::{Facts, Reader, TopicPage};
+use super::index::{Entry, Part};
 use super::voter::Voter;
 use super::{Keeper, State};
 use crate::wire::{
@@ -75,6 +75,18 @@ impl OwnLedger {
         self.commit(Vec::new()).await
     }
 
+    /// Fails if the confirmed position `ledger` has the deletion of a sweep that one of `facts` is about.
+    pub fn require_kept(&self, facts: &[Bytes], ledger: Position) -> Result<()> {
+        for fact in facts.iter().take_while(|_| ledger.deletions() > 0) {
+            if let Some(sweep) = Entry::of(0, fact)?.mortal_sweep()
+                && self.facts.is_deleted(sweep, ledger)?
+            {
+                return Err(Error::deleted());
+            }
+        }
+        Ok(())
+    }
+
     /// Signs `facts`, which must lie within the confirmed position `ledger`.
     pub fn vouch(
         &self,
@@ -83,8 +95,10 @@ impl OwnLedger {
         ledger: Position,
     ) -> Result<Voucher> {
         let topics: BTreeSet<_> = facts.iter().map(layers_of).collect::<Result<_>>()?;
-        let need = |topic| Some((topic, self.facts.end_of(topic, ledger)?));
-        let ties = Ties { needs: topics.into_iter().flatten().filter_map(need).collect(), follows };
+        let mut ties = Ties { needs: Vec::new(), follows };
+        for topic in topics.into_iter().flatten() {
+            ties.needs.extend(self.facts.end_of(topic, ledger)?.map(|end| (topic, end)));
+        }
         Ok(Voucher { signature: self.signature(facts, &ties).into(), ties })
     }
 
@@ -109,29 +123,30 @@ impl OwnLedger {
     async fn unsigned_page(
         &self,
         part: Part,
-        (from, kept): (Cursor, Cursor),
+        (from, reader): (Cursor, Reader),
         wait: Duration,
     ) -> Result<(TopicPage, Position)> {
-        let has_more = || self.facts.has_more(part, from);
+        let has_more = || self.facts.has_more(part, from, reader);
         match &self.voter {
             _ if wait.is_zero() || has_more() => {}
             Some(voter) => _ = timeout(wait.min(MAX_WAIT), voter.until(has_more)).await,
             None => sleep(wait.min(READ_ONLY_WAIT)).await,
         }
         let ledger = self.barrier().await?;
-        Ok((self.facts.read_part(part, from, kept, ledger).await?, ledger))
+        Ok((self.facts.read_part(part, from, reader, ledger).await?, ledger))
     }
 
     /// A duty keeps no receipts, so its pages need no signatures.
     async fn own_page(&self, part: Part, from: Cursor, wait: Duration) -> Result<Page> {
-        let read = || self.unsigned_page(part, (from, Cursor::default()), wait);
+        let read = || self.unsigned_page(part, (from, Reader::Duty), wait);
         let (TopicPage { facts, next, is_last, .. }, _) = patiently(read).await?;
         let facts = facts.iter().map(|fact| Fact::decode_checksummed(fact));
         Ok(Page { facts: facts.collect::<Result<_>>()?, next, is_last })
     }
 
     pub async fn page(&self, Read { topic, from, kept, wait }: Read) -> Result<SignedPage> {
-        let (page, ledger) = self.unsigned_page(Part::Topic(topic), (from, kept), wait).await?;
+        let (page, ledger) =
+            self.unsigned_page(Part::Topic(topic), (from, Reader::Client { kept }), wait).await?;
         let follows = matches!(topic, Topic::Inputs(_)).then_some((topic, page.start));
         let is_news = !page.is_kept && !page.facts.is_empty();
         let voucher = is_news.then(|| self.vouch(&page.facts, follows, ledger)).transpose()?;
@@ -155,20 +170,29 @@ impl OwnLedger {
         let (genuine, forged): (Vec<_>, Vec<_>) = receipts.into_iter().partition(is_genuine);
         self.barrier().await?;
         let (journal, mut taken, mut withheld) = (&self.facts, Vec::new(), 0);
+        let mut deleting = Vec::new();
         for Receipt { facts, voucher } in &genuine {
             let unmet =
                 voucher.ties.needs.iter().filter(|&&(topic, end)| !journal.holds(topic, end));
             let unmet = Vec::from_iter(unmet.map(|&(topic, _)| Some(topic)));
             for fact in journal.lacking(facts.clone()) {
-                if unmet.contains(&layers_of(&fact)?) {
+                let decoded = Fact::decode_checksummed(&fact)?;
+                if matches!(decoded.body, Body::StoreDeleted(_) | Body::Retention(_)) {
+                    deleting.push(decoded);
+                } else if unmet.contains(&layers_of(&fact)?) {
                     withheld += 1;
                 } else {
                     taken.push(fact);
                 }
             }
         }
+        // Deletions come first, so that nothing of their stores shows meanwhile.
+        let mut facts = 0;
+        for fact in deleting {
+            facts += u64::from(self.restore_warily(fact).await?);
+        }
         let taken = journal.lacking(taken);
-        let (facts, ledger) = (taken.len() as u64, self.commit(taken).await?);
+        let (facts, ledger) = (facts + taken.len() as u64, self.commit(taken).await?);
         for receipt in &genuine {
             if let Some((topic, start)) = receipt.voucher.ties.follows {
                 journal.retrace(topic, start, &receipt.facts);
@@ -182,11 +206,13 @@ impl OwnLedger {
 fn layers_of(fact: &Bytes) -> Result<Option<Topic>> {
     Ok(match Fact::decode_checksummed(fact)?.topic() {
         Topic::Runs(sweep) => Some(Topic::Inputs(sweep)),
-        Topic::Catalog | Topic::Inputs(_) | Topic::Revocations => None,
+        _ => None,
     })
 }
 
-async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+pub(super) async fn patiently<T, F: Future<Output = Result<T>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T> {
     let give_up = Instant::now() + PATIENCE;
     loop {
         match attempt().await {
@@ -212,6 +238,10 @@ impl Ledger for OwnLedger {
 
     async fn read_outline(&self, from: Cursor, wait: Duration) -> Result<Page> {
         self.own_page(Part::Outline, from, wait).await
+    }
+
+    fn has_excerpts(&self) -> bool {
+        true
     }
 
     async fn put_input(&self, content: Content) -> Result<()> {

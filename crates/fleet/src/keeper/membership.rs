@@ -14,7 +14,7 @@ use tidelock_ledger::{Body, Error, Fact, Id, Ledger, Result, blocking};
 use tidelock_untrusted::invalid;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use tracing::info;
+use tracing::{info, warn};
 
 use super::decision::{
     Founding, KeeperIndex, Phase, Start, Ticket, decide_start, excuse_full_keepers, has_room_for,
@@ -28,7 +28,7 @@ use super::peers::{Admission, Admit, Mark, OldestEtcd, Promote, WhatAreYouDoing}
 use super::voter::Voter;
 use super::witness::{Witness, note_of_skipping};
 use super::{Folder, Keeper, State, election};
-use crate::wire::unavailable;
+use crate::wire::{Position, unavailable};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -38,7 +38,9 @@ const LEARNING_TIMEOUT: Duration = Duration::from_secs(60);
 /// etcd's leader tries every 4 s to settle a version, and a member that it can't reach costs it up to 10 s.
 const VERSION_PATIENCE: Duration = Duration::from_secs(20);
 /// So many facts of the journal are read again each second, to find rot before it matters.
-const SCRUBBED_FACTS: u64 = 2000;
+const SCRUBBED_FACTS: usize = 2000;
+const COMPACTION_PAUSE: Duration = Duration::from_secs(2);
+const FAILED_COMPACTION_PAUSE: Duration = Duration::from_secs(60);
 
 pub struct Life {
     pub keeper: Arc<Keeper>,
@@ -87,7 +89,7 @@ impl Life {
         let (path, key) =
             (self.journal.clone(), self.keeper.derive_key("Tidelock 2027 ids of facts"));
         let (facts, _) = blocking(move || Facts::open(&path, key)).await?;
-        info!(facts = facts.position().count, "opened the journal");
+        info!(facts = facts.position().facts(), "opened the journal");
         Ok(facts)
     }
 
@@ -121,6 +123,7 @@ impl Life {
         Err(tokio::select! {
             error = voter.run(requests) => error,
             error = witness.keep_stamping(&voter, stamped) => error,
+            error = compact(&keeper, &voter, &witness) => error,
             error = process.ended() => error,
             error = watch_the_others(&keeper, &voter) => error,
             error = settle_version(&voter.etcd) => error,
@@ -239,10 +242,11 @@ impl Life {
         Ok(Seat { cluster: admission.cluster, process, etcd, mark })
     }
 
-    /// Ends the keeper if its etcd is too old to join. If the sponsor can't tell, etcd is left to try.
+    /// Ends the keeper if its etcd is too old to join. Fails while the cluster has no version, since any etcd that
+    /// joined then would exit.
     async fn require_recent_etcd(&self, sponsor: KeeperIndex) -> Result<()> {
         let Keeper { peers, etcd_program, etcd_version, .. } = &*self.keeper;
-        let oldest = peers.ask(sponsor, &OldestEtcd).await.unwrap_or(*etcd_version);
+        let oldest = peers.ask(sponsor, &OldestEtcd).await?;
         if *etcd_version >= oldest {
             return Ok(());
         }
@@ -304,7 +308,7 @@ impl Life {
         self.to_give_up.extend(gone);
         while !self.to_give_up.is_empty() {
             let commit = async {
-                let catalog = ledger.catalog().await?;
+                let catalog = ledger.catalog_of_fleet().await?;
                 let named = catalog
                     .skipped_journals()
                     .filter(|journal| self.to_give_up.contains(&journal.keeper));
@@ -367,13 +371,40 @@ async fn settle_version(etcd: &Etcd) -> Error {
 
 /// Reads the journal round and round. Returns when that fails.
 async fn scrub(facts: &Arc<Facts>) -> Error {
-    let mut next = 0;
+    let mut next = Position::default();
     loop {
         sleep(Duration::from_secs(1)).await;
-        let count = facts.position().count;
-        match facts.read(next..count.min(next + SCRUBBED_FACTS)).await {
-            Ok(read) => next = (next + read.len() as u64) % count.max(1),
-            Err(error) => return error,
+        let end = facts.position();
+        match facts.read((next, end), Some(SCRUBBED_FACTS)).await {
+            Ok((_, after)) => next = if after == end { Position::default() } else { after },
+            Err(error) if facts.has_failed() => return error,
+            Err(_) => {}
         }
+    }
+}
+
+/// Compacts the journal whenever that is worth its while. Returns only if it can't stamp the new file.
+async fn compact(keeper: &Keeper, voter: &Voter, witness: &Witness<'_>) -> Error {
+    loop {
+        // By the end of the pause, no round or read still names a position before this one.
+        let confirmed = voter.confirmed();
+        sleep(COMPACTION_PAUSE).await;
+        let Some(plan) = confirmed.and_then(|mark| voter.facts.plan_compaction(mark.ledger)) else {
+            continue;
+        };
+        let (dropped_bytes, kept_bytes) = (plan.dropped_bytes, plan.kept_bytes);
+        let compacted = async {
+            keeper.inputs.require_room(kept_bytes + RESERVE_BYTES)?;
+            voter.facts.compact(plan, keeper.inputs.draft().await?).await
+        };
+        if let Err(error) = compacted.await {
+            warn!("can't compact the journal: {error}");
+            sleep(FAILED_COMPACTION_PAUSE).await;
+            continue;
+        }
+        if let Err(error) = witness.stamp().await {
+            return error;
+        }
+        info!(dropped_bytes, kept_bytes, "compacted the journal");
     }
 }

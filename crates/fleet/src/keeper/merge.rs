@@ -17,8 +17,8 @@ pub struct Merge<'a> {
     facts: &'a Arc<Facts>,
     /// Where the other journal may be read on from.
     resume: Vec<Position>,
-    /// The other keeper is known to have so many of this journal's first facts.
-    shared: Option<u64>,
+    /// The other keeper is known to have this journal's facts up to here.
+    shared: Option<Position>,
     is_original: bool,
 }
 
@@ -73,9 +73,9 @@ impl<'a> Merge<'a> {
                 return Ok(mark);
             }
             let mut shared = self.shared.expect("a page has been read");
-            while shared < own.count {
-                let facts = self.facts.read(shared..own.count).await?;
-                shared += facts.len() as u64;
+            while shared != own {
+                let facts;
+                (facts, shared) = self.facts.read((shared, own), None).await?;
                 self.peers.ask(self.other, &Contribute(facts)).await?;
             }
             self.shared = Some(shared);
@@ -88,7 +88,8 @@ impl<'a> Merge<'a> {
         let groups = vec![page.facts, notes];
         self.facts.make_room(&groups, 0).await?;
         self.facts.append(groups).await?;
-        self.shared.get_or_insert(page.start);
+        let start = self.resume.iter().find(|position| position.count == page.start);
+        self.shared.get_or_insert(start.copied().unwrap_or_default());
         self.resume = vec![page.next];
         Ok(page.is_last)
     }
@@ -112,10 +113,10 @@ pub async fn journal_page(
     known: &[Position],
     vote: Option<(Founding, Mark)>,
 ) -> Result<JournalPage> {
-    let end = vote.as_ref().map_or_else(|| facts.position(), |(_, mark)| mark.ledger).count;
-    let is_shared = |position: &&Position| position.count <= end && facts.has_been_at(**position);
-    let start = known.iter().find(is_shared).map_or(0, |position| position.count);
-    let page = facts.read(start..end).await?;
-    let next = facts.position_after(start + page.len() as u64);
-    Ok(JournalPage { start, facts: page, next, is_last: next.count == end, vote })
+    let end = vote.as_ref().map_or_else(|| facts.position(), |(_, mark)| mark.ledger);
+    let is_shared =
+        |position: &&Position| position.count <= end.count && facts.has_been_at(**position);
+    let start = known.iter().find(is_shared).copied().unwrap_or_default();
+    let (page, next) = facts.read((start, end), None).await?;
+    Ok(JournalPage { start: start.count, facts: page, next, is_last: next == end, vote })
 }

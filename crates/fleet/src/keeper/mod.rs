@@ -8,6 +8,7 @@
 mod apart;
 mod clocks;
 mod decision;
+mod deletion;
 mod election;
 mod etcd;
 mod facts;
@@ -46,6 +47,7 @@ use tracing::warn;
 
 use self::apart::Apart;
 use self::decision::{KeeperIndex, Phase, Report, Ticket};
+pub(crate) use self::deletion::Snapshot;
 use self::election::Office;
 pub use self::election::{Duty, MakeDuty, Term};
 use self::facts::Facts;
@@ -75,6 +77,8 @@ pub struct Status {
     pub standing: Standing,
     /// In its own journal.
     pub facts: u64,
+    #[serde(default)]
+    pub journal_bytes: u64,
     /// Whether its disk has less room than a keeper needs to start.
     #[serde(default)]
     pub is_full: bool,
@@ -378,7 +382,8 @@ impl Keeper {
         };
         Status {
             standing,
-            facts: state.facts().map_or(0, |facts| facts.position().count),
+            facts: state.facts().map_or(0, |facts| facts.position().facts()),
+            journal_bytes: state.facts().map_or(0, |facts| facts.journal_bytes()),
             is_full: self.inputs.is_disk_full(),
             disk_problem: self.inputs.disk.problem(),
             last_failure: self.failure.borrow().clone(),

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{Hash, Result};
+use tidelock_ledger::{Hash, Id, Result};
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 
@@ -93,7 +93,7 @@ pub struct ReadJournal(pub Vec<Position>);
 
 #[derive(Serialize, Deserialize)]
 pub struct JournalPage {
-    /// How many facts precede the page.
+    /// The count of the position that precedes the page.
     pub start: u64,
     pub facts: Vec<Bytes>,
     pub next: Position,
@@ -153,6 +153,58 @@ pub struct ListInputs;
 impl Call for ListInputs {
     const PATH: &str = "/peer/list-inputs";
     type Answer = Vec<Hash>;
+}
+
+/// Asks for a number that is the same on keepers that have the same inputs.
+#[derive(Serialize, Deserialize)]
+pub struct DigestOfInputs;
+
+impl Call for DigestOfInputs {
+    const PATH: &str = "/peer/digest-of-inputs";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    type Answer = u128;
+}
+
+/// This and the next two are the steps by which [inputs are freed](super::inputs).
+#[derive(Serialize, Deserialize)]
+pub struct MarkInputs {
+    pub round: Id,
+    pub hashes: Vec<Hash>,
+}
+
+impl Call for MarkInputs {
+    const PATH: &str = "/peer/mark-inputs";
+    type Answer = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FreeInputs {
+    pub round: Id,
+    pub hashes: Vec<Hash>,
+}
+
+impl Call for FreeInputs {
+    const PATH: &str = "/peer/free-inputs";
+    type Answer = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HoldInputs(pub Vec<Hash>);
+
+impl Call for HoldInputs {
+    const PATH: &str = "/peer/hold-inputs";
+    /// Whether the keeper has them all.
+    type Answer = bool;
+}
+
+/// Asks for the Unix time in milliseconds.
+#[derive(Serialize, Deserialize)]
+pub struct WallClock;
+
+impl Call for WallClock {
+    const PATH: &str = "/peer/wall-clock";
+    const TIMEOUT: Duration = REPORT_TIMEOUT;
+    type Answer = u64;
 }
 
 /// Has the keeper begin to fetch the inputs that it has missed.

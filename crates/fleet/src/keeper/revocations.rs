@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelock_ledger::{Body, Cursor, Fact, Result, Topic};
 
 use super::Keeper;
-use super::facts::Facts;
+use super::facts::{Facts, Reader};
 use super::index::Part;
 use crate::gate::Gate;
 use crate::locked;
@@ -25,8 +25,8 @@ pub struct Revocations {
 impl Revocations {
     pub async fn catch_up(&self, journal: &Arc<Facts>) -> Result<()> {
         let (part, mut from) = (Part::Topic(Topic::Revocations), *locked(&self.known));
-        while journal.has_more(part, from) {
-            let page = journal.read_part(part, from, Cursor::default(), journal.position()).await?;
+        while journal.has_more(part, from, Reader::Duty) {
+            let page = journal.read_part(part, from, Reader::Duty, journal.position()).await?;
             for fact in &page.facts {
                 if let Body::Revoked(revocation) = Fact::decode_checksummed(fact)?.body {
                     self.gate.learn([revocation]);

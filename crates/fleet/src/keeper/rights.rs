@@ -57,6 +57,10 @@ fn may_commit(role: Role, fact: &Fact) -> bool {
         }
         // Or else the thief of one plan could shut out everybody else.
         (Role::Owner, Body::Revoked(_)) => false,
+        // The elected keeper commits these at an owner's call, once it has checked that.
+        (Role::Owner, Body::StoreDeleted(_) | Body::StoreCleared { .. } | Body::Retention(_)) => {
+            false
+        }
         (Role::Owner, _) => true,
         // A worker says what it has run and stored. It orders no run and no deletion, and gives no input.
         (Role::Worker, _) if fact.sweep.is_none() => false,

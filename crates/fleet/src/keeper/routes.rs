@@ -17,8 +17,9 @@ use tracing::warn;
 
 use super::ledger::OwnLedger;
 use super::peers::{
-    Admit, Call, CatchUp, Confirm, Contribute, HasYourDiskFailed, KeepInput, ListInputs,
-    OWN_INPUTS, OldestEtcd, Promote, ReadJournal, ServedJournal, WhatAreYouDoing,
+    Admit, Call, CatchUp, Confirm, Contribute, DigestOfInputs, FreeInputs, HasYourDiskFailed,
+    HoldInputs, KeepInput, ListInputs, MarkInputs, OWN_INPUTS, OldestEtcd, Promote, ReadJournal,
+    ServedJournal, WallClock, WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
 use super::{Keeper, clocks, merge, relay, sponsor};
@@ -68,6 +69,7 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
         .route(wire::PROOF, post(prove))
         .route(wire::READ_INPUTS, post(read_inputs))
         .route(wire::LACKING_INPUTS, post(lacking_inputs))
+        .route(wire::HOLD_INPUTS, post(hold_inputs))
         .route(
             &format!("{}/{{hash}}", wire::INPUTS),
             get(get_input).put(put_input).post(spread_input),
@@ -104,7 +106,7 @@ async fn ledger_for(
     keeper.revocations.gate.admit(client).map_err(refused)?;
     let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;
     let told: Vec<Position> = told.split_terminator(',').map(str::parse).collect::<Result<_>>()?;
-    let knows_all = || told.iter().all(|&position| ledger.facts.has_been_at(position));
+    let knows_all = || told.iter().all(|&position| ledger.facts.knows(position));
     // Another keeper may have told the client what this one is about to hear.
     if !knows_all() && ledger.barrier().await.map(|_| !knows_all())? {
         return Err(Failure::ReceiptsWanted);
@@ -151,6 +153,7 @@ async fn append(
         rights::check(&member, fact, &ledger.keeper.inputs).await?;
     }
     let position = ledger.commit(facts.clone()).await?;
+    ledger.require_kept(&facts, position)?;
     let Voucher { signature, ties } = ledger.vouch(&facts, None, position)?;
     Ok(wire::encode(&Appended { signature, ledger: position, ties }))
 }
@@ -191,6 +194,20 @@ async fn get_input(
 async fn lacking_inputs(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
     let hashes: Vec<Hash> = wire::decode(&body)?;
     Ok(wire::encode(&ledger.keeper.inputs.lacking(&hashes).await?))
+}
+
+async fn hold_inputs(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(role): Extension<Role>,
+    body: Bytes,
+) -> Answer<Bytes> {
+    if role == Role::Reader {
+        return Err(forbidden(role, "store an input").into());
+    }
+    // Only a deletion before the caller's fact can have freed an input.
+    let holds = ledger.barrier().await?.deletions() == 0
+        || ledger.keeper.inputs.hold_on_majority(wire::decode(&body)?).await?;
+    Ok(wire::encode(&holds))
 }
 
 async fn read_inputs(
@@ -308,7 +325,24 @@ fn peer_routes() -> Router<Arc<Keeper>> {
             keeper.inputs.catch_up_soon();
             Ok(())
         }))
-        .merge(call(async |keeper: Arc<Keeper>, ListInputs| keeper.inputs.list().await))
+        .merge(call(async |keeper: Arc<Keeper>, ListInputs| {
+            Ok(keeper.inputs.list().await?.hashes.clone())
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, DigestOfInputs| {
+            Ok(keeper.inputs.list().await?.digest)
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, mark: MarkInputs| {
+            keeper.inputs.mark(mark).await;
+            Ok(())
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, free: FreeInputs| {
+            keeper.inputs.free_marked(free).await;
+            Ok(())
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, HoldInputs(hashes)| {
+            Ok(keeper.inputs.hold(hashes).await)
+        }))
+        .merge(call(async |_, WallClock| Ok(super::deletion::wall_clock_ms())))
         .merge(call(async |keeper: Arc<Keeper>, KeepInput(hash)| keeper.inputs.keep(hash).await))
 }
 

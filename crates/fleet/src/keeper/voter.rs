@@ -161,7 +161,7 @@ impl Voter {
             }
             let outcome = self.round(&facts).await;
             match (self.confirmed.send_replace(outcome.as_ref().ok().copied()), &outcome) {
-                (None, Ok(mark)) => info!(facts = mark.ledger.count, "serving"),
+                (None, Ok(mark)) => info!(facts = mark.ledger.facts(), "serving"),
                 (Some(_), Err(error)) => warn!("can't serve: {error}"),
                 _ => {}
             }

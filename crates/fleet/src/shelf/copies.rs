@@ -21,7 +21,7 @@ use super::tampering::{ADDITION, DELETION, Tampering};
 use crate::disk::uncache;
 use crate::{is_hex, locked};
 
-const PIECE_BYTES: u64 = 256 << 10;
+pub const PIECE_BYTES: u64 = 256 << 10;
 /// So many threads may wait for reads, and as many for writes.
 const THREADS: usize = 32;
 /// A cold disk seeks for each size.
@@ -94,6 +94,20 @@ impl Copies {
         };
         let names = names.into_iter().take_while(move |_| Instant::now() < give_up);
         in_turn(&self.readers, move || names.map(size).collect()).await
+    }
+
+    /// Returns the names and the sizes of the copies of the blobs whose hashes begin with `first_byte`.
+    pub async fn list(self: &Arc<Self>, first_byte: u8) -> Vec<(String, u64)> {
+        let subfolder = format!("{first_byte:02x}");
+        let path = self.folder.path.join(BLOBS).join(&subfolder);
+        let describe = move |entry: std::fs::DirEntry| {
+            let bytes = entry.metadata().ok().filter(|file| file.is_file())?.len();
+            Some((format!("{subfolder}/{}", entry.file_name().to_str()?), bytes))
+        };
+        let list = || {
+            std::fs::read_dir(path).into_iter().flatten().flatten().filter_map(describe).collect()
+        };
+        in_turn(&self.readers, list).await
     }
 
     /// A stream that breaks off looks like a fault of the network. So the piece at which it did is
@@ -169,6 +183,12 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         locked(&self.copies.being_written).remove(&self.name);
+    }
+}
+
+impl CopyName {
+    pub fn as_str(&self) -> &str {
+        &self.0
     }
 }
 

@@ -1,8 +1,9 @@
-//! A shelf: one machine's disk, on which others store, read and delete files by name. It has no
-//! peers, and vouches for nothing but that a write which it confirms is synced.
+//! A shelf: one machine's disk, on which others store, read and delete files by name. It turns to
+//! another shelf only at a keeper's order, and vouches for nothing but that a write which it confirms is synced.
 
 mod copies;
 mod folder;
+mod mending;
 mod revocations;
 mod routes;
 mod tampering;
@@ -19,10 +20,13 @@ use tokio::net::TcpListener;
 use tracing::warn;
 
 use self::copies::Copies;
+pub(crate) use self::copies::PIECE_BYTES;
 use self::folder::Folder;
+pub(crate) use self::mending::{Fetch, Loan, STEP};
 use self::revocations::Revocations;
-pub(crate) use self::routes::{SIZES, UNREADABLE};
+pub(crate) use self::routes::{FETCH, HASH, LEND, LIST, SIZES, UNREADABLE};
 use crate::disk::Disk;
+use crate::shelves::Wire;
 use crate::{Address, Client, Plan, Role, audit, listener, random_hex};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
@@ -65,6 +69,9 @@ struct Shared {
     start: String,
     copies: Arc<Copies>,
     disk: Disk,
+    loans: mending::Loans,
+    /// To the other shelves.
+    wire: Wire,
     keep_free_bytes: u64,
 }
 
@@ -79,6 +86,8 @@ impl Shelf {
             start: random_hex::<8>()?,
             disk: Disk::new(&folder.path, folder.written_folders()),
             copies: Copies::new(folder),
+            loans: Default::default(),
+            wire: Wire::new(&plan.credentials)?,
             keep_free_bytes: options.keep_free_bytes,
         });
         let listener = listener::bind(&server.address, options.listen).await?;

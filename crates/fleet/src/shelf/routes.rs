@@ -14,23 +14,36 @@ use axum::{Extension, Json, Router, middleware};
 use tidelock_ledger::{Error, blocking};
 use tracing::warn;
 
-use super::Shared;
 use super::copies::CopyName;
-use crate::{Role, upload};
+use super::{Shared, mending};
+use crate::{Member, Role, upload};
 
 /// The answer for a copy that is there, and that the shelf's disk has failed to read again and again.
 pub const UNREADABLE: StatusCode = StatusCode::GONE;
 /// Takes the names of copies, and gives the sizes of the first of them.
 pub const SIZES: &str = "/sizes";
+/// Takes a byte, and gives the names and sizes of the copies whose hashes begin with that.
+pub const LIST: &str = "/list";
+/// Takes the name of a copy. This and the next two are for [mending](super::mending).
+pub const HASH: &str = "/hash";
+pub const LEND: &str = "/lend";
+pub const FETCH: &str = "/fetch";
 
-type Answer<T> = Result<T, StatusCode>;
+pub(super) type Answer<T> = Result<T, StatusCode>;
 
 pub(super) fn all(shelf: Arc<Shared>) -> Router {
     let state =
         async |State(shelf): State<Arc<Shared>>| Json(blocking(move || shelf.state()).await);
     let sizes =
         async |State(shelf): State<Arc<Shared>>, Json(names)| Json(shelf.copies.sizes(names).await);
+    let list =
+        async |State(shelf): State<Arc<Shared>>, Json(byte)| Json(shelf.copies.list(byte).await);
+    let lend = async |State(shelf): State<Arc<Shared>>, Json(loan)| shelf.loans.grant(loan);
     Router::new()
+        .route(LIST, post(list))
+        .route(HASH, post(mending::hash))
+        .route(LEND, post(lend))
+        .route(FETCH, post(mending::fetch))
         .route("/state", get(state))
         .route(SIZES, post(sizes))
         .route("/blobs/{*name}", get(read).put(write).delete(delete))
@@ -41,10 +54,16 @@ pub(super) fn all(shelf: Arc<Shared>) -> Router {
 
 async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Request> {
     let roles: &[Role] = match *request.method() {
+        // `read` requires a loan of a shelf.
+        Method::GET if role == Role::Shelf && request.uri().path().starts_with("/blobs/") => {
+            &[Role::Shelf]
+        }
         Method::GET | Method::HEAD => &[Role::Keeper, Role::Owner, Role::Worker, Role::Reader],
         Method::PUT => &[Role::Keeper, Role::Owner, Role::Worker],
         Method::DELETE => &[Role::Keeper],
-        Method::POST if request.uri().path() == SIZES => &[Role::Keeper],
+        Method::POST if [SIZES, LIST, HASH, LEND, FETCH].contains(&request.uri().path()) => {
+            &[Role::Keeper]
+        }
         _ => &[],
     };
     if roles.contains(&role) { Ok(request) } else { Err(StatusCode::FORBIDDEN) }
@@ -53,9 +72,12 @@ async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Req
 async fn read(
     State(shelf): State<Arc<Shared>>,
     Path(name): Path<CopyName>,
-    Extension(role): Extension<Role>,
+    Extension(Member { role, name: caller, .. }): Extension<Member>,
     headers: HeaderMap,
 ) -> Answer<Response> {
+    if role == Role::Shelf && !shelf.loans.redeem(&name, &caller) {
+        return Err(StatusCode::FORBIDDEN);
+    }
     // An audit or `verify` reads a whole copy to check it. Workers do so for mirrors, many at once.
     let is_check = role != Role::Worker && !headers.contains_key(RANGE);
     let copy = shelf.copies.open(name, is_check).await.map_err(status_of)?;
@@ -92,9 +114,7 @@ async fn write(
     if headers.contains_key(CONTENT_RANGE) {
         return Err(StatusCode::NOT_IMPLEMENTED);
     }
-    if !blocking(move || shelf.disk.free_bytes().unwrap_or(0) > shelf.keep_free_bytes).await {
-        return Err(StatusCode::INSUFFICIENT_STORAGE);
-    }
+    require_room(&shelf).await?;
     claim
         .write(upload::receive(body, u64::MAX))
         .await
@@ -103,11 +123,17 @@ async fn write(
     Ok(StatusCode::CREATED)
 }
 
+pub(super) async fn require_room(shelf: &Arc<Shared>) -> Answer<()> {
+    let shelf = shelf.clone();
+    let has_room = blocking(move || shelf.disk.free_bytes().unwrap_or(0) > shelf.keep_free_bytes);
+    has_room.await.then_some(()).ok_or(StatusCode::INSUFFICIENT_STORAGE)
+}
+
 async fn delete(State(shelf): State<Arc<Shared>>, Path(name): Path<CopyName>) -> StatusCode {
     shelf.copies.delete(name).await.map_or_else(status_of, |()| StatusCode::NO_CONTENT)
 }
 
-fn status_of(error: Error) -> StatusCode {
+pub(super) fn status_of(error: Error) -> StatusCode {
     let status = match &error {
         Error::Damaged(_) => UNREADABLE,
         Error::Io { cause, .. } => match cause.kind() {

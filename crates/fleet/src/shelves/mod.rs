@@ -124,7 +124,7 @@ impl ShelfClient {
                 self.known().joined.insert(name.clone(), Server { name, address });
             }
         };
-        ledger.follow(Topic::Catalog).on_damage(OnDamage::GoOn).catch_up(note).await?;
+        ledger.follow(Topic::Fleet).on_damage(OnDamage::GoOn).catch_up(note).await?;
         self.known()
             .server(name)
             .ok_or_else(|| Error::Unavailable(format!("the keepers name no shelf {name}")))

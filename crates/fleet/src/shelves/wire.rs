@@ -4,13 +4,15 @@ use std::future::ready;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::header::{CONTENT_RANGE, CONTENT_TYPE, RANGE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
-use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Result, checked, collect};
+use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Hash, Result, checked, collect};
 use tokio::time::timeout;
 
-use crate::shelf::{SIZES, State, UNREADABLE};
+use crate::shelf::{
+    FETCH, Fetch, HASH, LEND, LIST, Loan, PIECE_BYTES, SIZES, STEP, State, UNREADABLE,
+};
 use crate::tls::Dialer;
 use crate::upload::{self, Progress};
 use crate::{Credentials, Role, Server};
@@ -19,6 +21,9 @@ use crate::{Credentials, Role, Server};
 const SILENCE: Duration = Duration::from_secs(10);
 const MAX_STATE_BYTES: u64 = 4096;
 const MAX_SIZES_BYTES: u64 = 1 << 20;
+/// For the copies of one subfolder, of which a cold disk seeks for each.
+const MAX_LIST_BYTES: u64 = 256 << 20;
+const LIST_PATIENCE: Duration = Duration::from_mins(10);
 
 #[derive(Clone)]
 pub(crate) struct Wire(Dialer);
@@ -47,13 +52,74 @@ impl Wire {
         copies: &[BlobCopy],
         patience: Duration,
     ) -> Result<Vec<Option<u64>>> {
-        let names = serde_json::json!(Vec::from_iter(copies.iter().map(BlobCopy::key))).to_string();
-        let request = self.0.request(Method::POST, shelf, SIZES);
-        let response =
-            send(shelf, request.header(CONTENT_TYPE, "application/json").body(names), patience);
+        let names = Vec::from_iter(copies.iter().map(BlobCopy::key));
+        let response = self.post(shelf, SIZES, names, patience);
         let body = body(shelf, expect(shelf, response.await?, StatusCode::OK)?);
         let sizes = serde_json::from_slice(&collect(body, MAX_SIZES_BYTES, "sizes").await?);
         sizes.map_err(|error| unavailable(shelf, format_args!("gives no sizes: {error}")))
+    }
+
+    async fn post(
+        &self,
+        shelf: &Server,
+        path: &str,
+        question: impl serde::Serialize,
+        patience: Duration,
+    ) -> Result<Response> {
+        let request = self.0.request(Method::POST, shelf, path);
+        let body = serde_json::json!(question).to_string();
+        send(shelf, request.header(CONTENT_TYPE, "application/json").body(body), patience).await
+    }
+
+    /// Returns the copies on `shelf` of the blobs whose hashes begin with `first_byte`.
+    pub async fn list(&self, shelf: &Server, first_byte: u8) -> Result<Vec<BlobCopy>> {
+        let response = self.post(shelf, LIST, first_byte, LIST_PATIENCE).await?;
+        let body = body(shelf, expect(shelf, response, StatusCode::OK)?);
+        let files: Vec<(&str, u64)>;
+        let list = collect(body, MAX_LIST_BYTES, "a list").await?;
+        files = serde_json::from_slice(&list)
+            .map_err(|error| unavailable(shelf, format_args!("gives no list: {error}")))?;
+        Ok(files
+            .into_iter()
+            .filter_map(|(key, bytes)| BlobCopy::of_key(key, &shelf.name, bytes))
+            .collect())
+    }
+
+    /// Has `shelf` read all of `copy`, and fails unless that has its hash. [`Error::Refused`] means that the shelf
+    /// can't do that.
+    pub async fn check(
+        &self,
+        shelf: &Server,
+        copy: &BlobCopy,
+        on_progress: impl Fn(),
+    ) -> Result<()> {
+        let response = self.post(shelf, HASH, copy.key(), SILENCE).await?;
+        let hash = match response.status() {
+            StatusCode::OK => final_hash(shelf, response, |_| on_progress()).await?,
+            StatusCode::NOT_FOUND => return Err(Error::Missing(name_of(copy))),
+            UNREADABLE => return Err(Error::Damaged(name_of(copy))),
+            StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST | StatusCode::METHOD_NOT_ALLOWED => {
+                return Err(Error::Refused(unexpected(shelf, &response).to_string()));
+            }
+            _ => return Err(unexpected(shelf, &response)),
+        };
+        if hash == copy.blob { Ok(()) } else { Err(Error::Damaged(name_of(copy))) }
+    }
+
+    /// Has the shelf `to` fetch `source` from the shelf `from`. Returns once the new copy is whole and synced.
+    pub async fn transfer(
+        &self,
+        from: &Server,
+        source: &BlobCopy,
+        to: &Server,
+        progress: Progress,
+    ) -> Result<BlobCopy> {
+        let loan = Loan { copy: source.key(), borrower: to.name.clone() };
+        expect(from, self.post(from, LEND, loan, SILENCE).await?, StatusCode::OK)?;
+        let copy = BlobCopy::new(&to.name, source.blob, source.bytes);
+        let fetch = Fetch { from: from.clone(), source: source.clone(), copy: copy.key() };
+        let response = expect(to, self.post(to, FETCH, fetch, SILENCE).await?, StatusCode::OK)?;
+        final_hash(to, response, |steps| progress.add(steps * PIECE_BYTES)).await.map(|_| copy)
     }
 
     /// Returns once the new copy is synced. Each call writes another name, so none is ever repeated.
@@ -115,7 +181,7 @@ impl Wire {
             request = request.header(RANGE, format!("bytes={start}-{}", end - 1));
         }
         let response = send(shelf, request, SILENCE).await?;
-        let name = || format!("the copy {} on shelf {}", copy.id, shelf.name);
+        let name = || name_of(copy);
         let (whole_bytes, wanted_bytes) = match (response.status(), range) {
             (StatusCode::NOT_FOUND, _) => return Err(Error::Missing(name())),
             (StatusCode::RANGE_NOT_SATISFIABLE | UNREADABLE, _) => {
@@ -144,6 +210,22 @@ impl Wire {
     fn request(&self, method: Method, shelf: &Server, copy: &BlobCopy) -> RequestBuilder {
         self.0.request(method, shelf, &format!("/blobs/{}", copy.key()))
     }
+}
+
+fn name_of(copy: &BlobCopy) -> String {
+    format!("the copy {} on shelf {}", copy.id, copy.shelf)
+}
+
+/// Reads an answer that has steps, and then a hash.
+async fn final_hash(shelf: &Server, response: Response, on_steps: impl Fn(u64)) -> Result<Hash> {
+    const DIGITS: usize = 64;
+    let (mut body, mut digits) = (body(shelf, response), String::new());
+    while let Some(piece) = body.try_next().await?.filter(|_| digits.len() <= DIGITS) {
+        let steps = piece.iter().take_while(|&&byte| byte == STEP).count();
+        on_steps(steps as u64);
+        digits += &String::from_utf8_lossy(&piece[steps..]);
+    }
+    digits.parse().map_err(|_| unavailable(shelf, "has failed half way; its log says why"))
 }
 
 /// Gives no piece until the next has come, or the end. So a write never completes if its source ends in an error.

@@ -99,7 +99,16 @@ fn facts() -> Vec<Fact> {
         Body::Revoked(Revocation { name: "ann".into(), serial: 9 }),
     ];
     let of_sweep = attempts.chain(of_sweep).map(|body| Fact::of_sweep(sweep, body));
-    of_sweep.chain(of_fleet.map(Fact::of_fleet)).collect()
+    let deletion = Deletion { name: "n".into(), by: Some("ann".into()), at_ms: 4, uses: vec![5] };
+    let delete_after = Some(std::time::Duration::from_secs(6));
+    let retention = Retention { version: 1, delete_after, kept: vec!["r*".into()] };
+    let later = [
+        Fact::of_sweep(sweep, Body::Continues { blob, beginning: blob }),
+        Fact::of_sweep(sweep, Body::StoreDeleted(deletion)),
+        Fact::of_sweep(sweep, Body::StoreCleared { inputs: vec![Released(blob)] }),
+        Fact::of_fleet(Body::Retention(retention)),
+    ];
+    of_sweep.chain(of_fleet.map(Fact::of_fleet)).chain(later).collect()
 }
 
 fn hex(bytes: &[u8]) -> String {
@@ -142,6 +151,8 @@ fn an_attempt_and_a_blob_are_known_by_their_start() {
     for fact in facts() {
         let expected = matches!(fact.body, Body::Attempt(_) | Body::Blob(_));
         assert_eq!(Fact::is_attempt_or_blob(&fact.encode()), expected, "{fact:?}");
+        let sweep = fact.sweep.filter(|_| fact.is_routine());
+        assert_eq!(Fact::sweep_if_routine(&fact.encode()), sweep, "{fact:?}");
     }
 }
 

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use tidelock_ledger::{Ledger, Shelves};
+use tidelock_ledger::{Catalog, Hash, Ledger, Shelves};
 use tidelock_untrusted::Readers;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -132,6 +132,15 @@ impl Store {
 
     pub fn ledger(&self) -> &Arc<dyn Ledger> {
         &self.ledger
+    }
+
+    /// Returns the names and the orders of `sweep`. Fails if that has been deleted.
+    pub(crate) async fn catalog_of(&self, sweep: Hash) -> Result<Catalog> {
+        let catalog = self.ledger.catalog_of(sweep).await?;
+        if catalog.is_deleted(sweep) {
+            return Err(tidelock_ledger::Error::deleted().into());
+        }
+        Ok(catalog)
     }
 
     /// What the ledger calls its sweep.

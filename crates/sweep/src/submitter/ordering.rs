@@ -187,7 +187,11 @@ impl Submitter {
         self.crew.attend(&order, sweep);
         // A run that a hunt still owes may be one that hangs, and must then hold up no other.
         let additions = self.additions(&runs, self.asked.is_none().then_some(1));
-        self.send([order].into_iter().chain(additions).collect()).await
+        self.send([order].into_iter().chain(additions).collect()).await?;
+        if let Crew::Fleet(Fleet { binary: Some(binary), .. }) = self.crew {
+            while tolerate(self.sweep.hold_this_build(binary).await, true)?.is_none() {}
+        }
+        Ok(())
     }
 
     /// Tells a fleet how to make the `first` run again, before that can be lost. It takes an order, which is

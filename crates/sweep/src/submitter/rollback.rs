@@ -17,7 +17,7 @@ pub(super) async fn require_no_rollback(
     feed: &Feed,
 ) -> Result<()> {
     require_results(sweep, asked, feed).await?;
-    match sweep.store.ledger.catalog().await?.orders_of(sweep.id).any(|placed| placed.id == order) {
+    match sweep.catalog().await?.orders_of(sweep.id).any(|placed| placed.id == order) {
         true => Ok(()),
         false => Err(gone_back("this command's order")),
     }

@@ -71,7 +71,8 @@ fn steady(seed: u64) -> std::result::Result<String, Ending> {
 }
 
 fn job<T: Into<RunName>>(runs: impl IntoIterator<Item = T>) -> Job {
-    let tasks = runs.into_iter().map(|run| Task { run: run.into(), digest: None }).collect();
+    let tasks =
+        runs.into_iter().map(|run| Task { run: run.into(), digest: None, doubt: None }).collect();
     Job::new(tasks, Purpose::Run, POLICY)
 }
 

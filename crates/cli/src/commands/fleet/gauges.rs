@@ -54,6 +54,7 @@ fn record_keeper(KeeperLine { name, status, .. }: &KeeperLine) {
     if let Some(status) = status {
         counter!("tidelock_keeper_elections_total", &name).absolute(status.elections);
         gauge!("tidelock_keeper_facts", &name).set(status.facts as f64);
+        gauge!("tidelock_keeper_journal_bytes", &name).set(status.journal_bytes as f64);
         gauge!("tidelock_keeper_disk_full", &name).set(u8::from(status.is_full));
     }
 }
@@ -87,6 +88,11 @@ fn record_work(work: &tidelock_dispatch::Overview) {
 }
 
 fn record_audit(report: &Report) {
+    gauge!("tidelock_fleet_stores").set(report.stores as f64);
+    gauge!("tidelock_fleet_blobs").set(report.blobs as f64);
+    gauge!("tidelock_fleet_unaudited_stores").set(report.unaudited_sweeps as f64);
+    counter!("tidelock_fleet_repaired_copies_total").absolute(report.repaired_copies);
+    counter!("tidelock_fleet_repaired_bytes_total").absolute(report.repaired_bytes);
     gauge!("tidelock_fleet_copies").set(report.copies as f64);
     gauge!("tidelock_fleet_unread_copies").set(report.unread_copies as f64);
     gauge!("tidelock_fleet_short_blobs").set(report.short_blobs as f64);
@@ -97,6 +103,7 @@ fn record_audit(report: &Report) {
     for shelf in report.shelves.iter().filter(|shelf| shelf.condition != Condition::Retired) {
         let name = [("shelf", shelf.name.clone())];
         gauge!("tidelock_shelf_copies", &name).set(shelf.copies as f64);
+        gauge!("tidelock_shelf_bytes", &name).set(shelf.bytes as f64);
         if let Some(bytes) = shelf.free_bytes {
             gauge!("tidelock_shelf_free_bytes", &name).set(bytes as f64);
         }

@@ -109,7 +109,7 @@ impl Retire {
     }
 }
 
-fn as_owner(path: &Path) -> Result<(Plan, Client)> {
+pub(super) fn as_owner(path: &Path) -> Result<(Plan, Client)> {
     let plan = Plan::read(path).map_err(bad_input)?;
     plan.require(&[Role::Owner]).map_err(bad_input)?;
     crate::sweeping::log_warnings();

@@ -9,6 +9,7 @@ mod plan;
 mod revoke;
 mod shelf;
 mod status;
+mod stores;
 mod work;
 
 use std::fmt::Display;
@@ -29,6 +30,9 @@ pub enum FleetCommand {
     Keeper(keeper::Keeper),
     Shelf(shelf::Shelf),
     Status(status::Status),
+    Stores(stores::Stores),
+    Delete(stores::Delete),
+    Retention(stores::Retention),
     Audit(mending::Audit),
     Retire(mending::Retire),
     Revoke(revoke::Revoke),
@@ -42,6 +46,9 @@ impl FleetCommand {
             Self::Keeper(command) => command.execute(),
             Self::Shelf(command) => command.execute(),
             Self::Status(command) => command.execute(),
+            Self::Stores(command) => command.execute(),
+            Self::Delete(command) => command.execute(),
+            Self::Retention(command) => command.execute(),
             Self::Audit(command) => command.execute(),
             Self::Retire(command) => command.execute(),
             Self::Revoke(command) => command.execute(),

@@ -98,7 +98,7 @@ impl Overview {
         let ledger: Arc<dyn Ledger> = Arc::new(client.clone());
         let duties = Keepers(client.clone());
         let mut overview = match tokio::try_join!(
-            ledger.catalog(),
+            ledger.catalog_of_fleet(),
             duties.incomplete_sweeps(),
             duties.short_keepers(),
             audit::checked_report(&client)

@@ -2,9 +2,10 @@
 //! whenever it is used, and one that is missing or damaged is taken from another keeper. A damaged
 //! copy is put aside, so that the list of files says what the keeper has.
 
+mod freeing;
+mod listing;
 mod upkeep;
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -18,6 +19,8 @@ use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking, checke
 use tidelock_untrusted::create_directories;
 use tracing::warn;
 
+use self::freeing::Marks;
+use self::listing::Listing;
 use self::upkeep::Upkeep;
 use super::etcd::{self, EtcdProcess};
 use super::peers::{KeepInput, Peers};
@@ -29,6 +32,10 @@ const MIN_FREE_BYTES: u64 = 160_000_000;
 /// What a running etcd has surely set aside of that, and gives back when it ends: two files of 64 MB.
 const ETCD_BYTES: u64 = 128_000_000;
 const FETCHES_AT_ONCE: usize = 8;
+/// Even the sync of a clean file waits for the disk, and those that wait together share that.
+const SYNCS_AT_ONCE: usize = 32;
+/// So many files are quicker looked for one by one than a large folder is listed.
+const MAX_UNLISTED: usize = 1000;
 
 #[derive(Clone)]
 pub struct Inputs {
@@ -40,7 +47,8 @@ pub struct Inputs {
     pub(super) disk: Arc<Disk>,
     peers: Peers,
     /// Held while a copy gets or loses its name.
-    naming: Arc<Mutex<()>>,
+    naming: Arc<Mutex<Marks>>,
+    listing: Arc<Mutex<Arc<Listing>>>,
     upkeep: Arc<Upkeep>,
 }
 
@@ -49,8 +57,8 @@ impl Inputs {
         let [folder, drafts, etcd_folder, label] =
             ["inputs", "drafts", etcd::FOLDER, label].map(|name| top.join(name));
         let disk = Disk::new(top, [folder.clone(), drafts.clone()]).into();
-        let (naming, upkeep) = Default::default();
-        Self { folder, drafts, etcd_folder, label, disk, peers, naming, upkeep }
+        let (naming, listing, upkeep) = Default::default();
+        Self { folder, drafts, etcd_folder, label, disk, peers, naming, listing, upkeep }
     }
 
     fn path(&self, hash: Hash) -> PathBuf {
@@ -72,13 +80,20 @@ impl Inputs {
     /// which may just have been restored from a backup.
     pub fn prepare(&self) -> io::Result<()> {
         self.make_folders()?;
-        for input in fs::read_dir(&self.folder)? {
-            let path = input?.path();
-            // One bad file is no reason for a keeper to stay away.
-            if let Err(error) = File::open(&path).and_then(|file| file.sync_all()) {
-                warn!("can't sync {}: {error}", path.display());
+        let inputs = io::Result::<Vec<_>>::from_iter(fs::read_dir(&self.folder)?)?;
+        let sync = |inputs: &[fs::DirEntry]| {
+            for path in inputs.iter().map(fs::DirEntry::path) {
+                // One bad file is no reason for a keeper to stay away.
+                if let Err(error) = File::open(&path).and_then(|file| file.sync_all()) {
+                    warn!("can't sync {}: {error}", path.display());
+                }
             }
-        }
+        };
+        std::thread::scope(|scope| {
+            for share in inputs.chunks(inputs.len().div_ceil(SYNCS_AT_ONCE).max(MAX_UNLISTED)) {
+                scope.spawn(|| sync(share));
+            }
+        });
         File::open(&self.folder)?.sync_all()?;
         fs::read_dir(&self.drafts)?.try_for_each(|draft| fs::remove_file(draft?.path()))
     }
@@ -98,17 +113,11 @@ impl Inputs {
         }
     }
 
-    pub async fn list(&self) -> Result<Vec<Hash>> {
+    /// Returns a new file on the keeper's disk, which the next start deletes unless it has got another name.
+    pub async fn draft(&self) -> Result<NamedTempFile> {
         let this = self.clone();
-        let names = blocking(move || {
-            // A disk that takes no writes may still be read.
-            this.make_folders().ok();
-            fs::read_dir(this.folder)?
-                .map(|entry| Ok(entry?.file_name()))
-                .collect::<io::Result<Vec<_>>>()
-        });
-        let names = names.await.map_err(Error::io("list the inputs"))?;
-        Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+        let begin = move || this.make_folders().and_then(|()| NamedTempFile::new_in(this.drafts));
+        blocking(begin).await.map_err(Error::io("write in the keeper's folder"))
     }
 
     /// Returns this keeper's own copy. One that is damaged counts as missing.
@@ -141,9 +150,7 @@ impl Inputs {
     pub async fn receive(&self, hash: Hash, bytes: ByteStream) -> Result<Content> {
         let name = format!("the input {hash}");
         let failed = Error::io(format!("keep {name}"));
-        let this = self.clone();
-        let begin = move || this.make_folders().and_then(|()| NamedTempFile::new_in(this.drafts));
-        let (file, draft) = blocking(begin).await.map_err(&failed)?.into_parts();
+        let (file, draft) = self.draft().await?.into_parts();
         let this = self.clone();
         let bytes = bytes.and_then(move |piece| {
             std::future::ready(this.require_room(piece.len() as u64).map(|()| piece))
@@ -154,7 +161,8 @@ impl Inputs {
         let this = self.clone();
         let give_name = move || {
             file.sync_all()?;
-            let _naming = locked(&this.naming);
+            let mut marks = locked(&this.naming);
+            marks.hashes.remove(&hash);
             draft.persist(this.path(hash))?;
             fs::remove_file(this.aside(hash)).ok();
             Ok(())
@@ -209,8 +217,15 @@ impl Inputs {
 
     /// Those of `hashes` of which neither this keeper has a file, nor another that answers.
     pub async fn lacking(&self, hashes: &[Hash]) -> Result<Vec<Hash>> {
-        let own = BTreeSet::from_iter(self.list().await?);
-        let absent = Vec::from_iter(hashes.iter().copied().filter(|hash| !own.contains(hash)));
+        let mut absent = hashes.to_vec();
+        if hashes.len() > MAX_UNLISTED {
+            let own = self.list().await?;
+            absent.retain(|&hash| !own.has(hash));
+        } else {
+            let this = self.clone();
+            absent = blocking(move || (absent.retain(|&hash| !this.path(hash).exists()), absent).1)
+                .await;
+        }
         let look = |hash| async move {
             match self.obtain(hash).await {
                 Err(Error::Missing(_)) => Ok(Some(hash)),
@@ -224,6 +239,7 @@ impl Inputs {
 
     /// Returns once this keeper has the input, and a power cut can't take it.
     pub async fn keep(&self, hash: Hash) -> Result<()> {
+        self.hold(vec![hash]).await;
         self.obtain(hash).await?;
         let folder = self.folder.clone();
         blocking(|| File::open(folder)?.sync_all()).await.map_err(Error::io("sync the inputs"))

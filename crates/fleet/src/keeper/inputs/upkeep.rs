@@ -38,7 +38,8 @@ impl Inputs {
     /// Fetches what the others have, as far as it fits. Fails unless `needed` of them say what that is.
     /// An input is confirmed before any fact names it, so the ledger can't say which to fetch.
     pub async fn catch_up(&self, needed: usize) -> Result<()> {
-        let ask = |keeper| self.peers.ask(keeper, &ListInputs);
+        let own = self.list().await?;
+        let ask = |keeper| self.list_of(keeper, &own);
         let (mut answers, mut lists) =
             (FuturesUnordered::from_iter(self.peers.others().map(ask)), Vec::new());
         let patience =
@@ -49,8 +50,9 @@ impl Inputs {
         if lists.len() < needed {
             return Err(wire::unavailable("too few keepers list their inputs"));
         }
-        let own = BTreeSet::from_iter(self.list().await?);
-        self.mend(lists.into_iter().flatten().filter(|hash| !own.contains(hash)).collect()).await
+        let others = lists.iter().filter(|list| list.digest != own.digest);
+        let missed = others.flat_map(|list| list.hashes.iter().copied());
+        self.mend(missed.filter(|&hash| !own.has(hash)).collect()).await
     }
 
     /// An input that is lost to all, or doesn't fit, is no reason for a keeper to stay away. The fleet's
@@ -91,14 +93,15 @@ impl Inputs {
     async fn repair(&self, first_byte: u8) -> Result<()> {
         self.catch_up(self.peers.majority() - 1).await?;
         let has_turn = |hash: &Hash| blake3::Hash::from(*hash).as_bytes()[0] == first_byte;
-        self.mend(self.list().await?.into_iter().filter(has_turn).collect()).await
+        self.mend(self.list().await?.hashes.iter().copied().filter(has_turn).collect()).await
     }
 
     /// Has every input read, and mended or else put aside, once for this `demand`. Returns whether that is done.
     pub async fn read_all(&self, demand: Id) -> Result<bool> {
         let begin = || {
             let (this, (sender, receiver)) = (self.clone(), watch::channel(None));
-            let read = async move { this.mend(this.list().await?.into_iter().collect()).await };
+            let read =
+                async move { this.mend(this.list().await?.hashes.iter().copied().collect()).await };
             tokio::spawn(async move { sender.send_replace(Some(read.await)) });
             receiver
         };
@@ -114,7 +117,7 @@ impl Inputs {
     }
 
     /// Returns the keepers that have not shown all of the `needed` inputs, each with how many it hasn't.
-    pub async fn short_keepers(&self, needed: &BTreeSet<Hash>) -> BTreeMap<String, usize> {
+    pub async fn short_keepers(&self, needed: &[Hash]) -> BTreeMap<String, usize> {
         let count =
             async |keeper| (self.peers.name(keeper).into(), self.shortage(keeper, needed).await);
         let counts = join_all((0..self.peers.all.len()).map(count)).await;
@@ -122,15 +125,12 @@ impl Inputs {
     }
 
     /// A keeper that lacks some is told to fetch them, and given a moment for that.
-    async fn shortage(&self, keeper: KeeperIndex, needed: &BTreeSet<Hash>) -> usize {
+    async fn shortage(&self, keeper: KeeperIndex, needed: &[Hash]) -> usize {
         let mut unshown = needed.len();
         let ask = async {
             while unshown > 0 {
-                let listed = match keeper == self.peers.me {
-                    true => self.list().await?,
-                    false => self.peers.ask(keeper, &ListInputs).await?,
-                };
-                unshown = needed.difference(&listed.into_iter().collect()).count();
+                let listed = self.list_of(keeper, &self.list().await?).await?;
+                unshown = needed.iter().filter(|&&hash| !listed.has(hash)).count();
                 if unshown > 0 {
                     self.peers.ask(keeper, &CatchUp).await?;
                     sleep(POLL_INTERVAL).await;

@@ -1,0 +1,98 @@
+//! Every keeper goes back to a backup, and only receipts know what came after it.
+
+use std::time::Duration;
+
+use tidelock_fleet::audit;
+use tidelock_ledger::{Hash, Retention};
+use tidelock_tests::fleet::{Fleet, Node};
+use tidelock_tests::{Bench, eventually};
+
+use crate::user::{User, block_on};
+use crate::{inputs, names};
+
+const KEEPER: Node = Node::Keeper(0);
+
+fn started() -> Fleet {
+    Fleet::plan(Bench::default(), 1, 2).started()
+}
+
+fn go_back(fleet: &mut Fleet) {
+    fleet.restore(KEEPER, "old");
+    fleet.start(KEEPER);
+}
+
+#[test]
+fn a_deletions_receipt_deletes_again_and_older_receipts_then_bring_nothing_back() {
+    let mut fleet = started();
+    let [filler, deleter, reader] = [(); 3].map(|()| User::new(&fleet));
+    let (mut kept, mut doomed) = (filler.start("kept", &[]), filler.start("doomed", &[]));
+    fleet.back_up(KEEPER, "old");
+    filler.finish(&mut kept, 0..5);
+    filler.finish(&mut doomed, 0..50);
+    assert!(reader.finds(&doomed));
+    deleter.delete(&doomed);
+    eventually("it is compacted away", || fleet.log(KEEPER).contains("compacted the journal"));
+    // The reader's position has gone with it, so the reader offers its receipts.
+    assert!(!reader.finds(&doomed) && reader.client.restored_facts() == 0);
+
+    go_back(&mut fleet);
+    assert!(!deleter.finds(&doomed));
+    assert!(filler.finds(&kept) && !filler.finds(&doomed) && !reader.finds(&doomed));
+    filler.expect_traces(&kept);
+    assert_eq!(names(&fleet), ["kept"]);
+    eventually("its definition goes again", || inputs(&fleet, 0) == [kept.id].into());
+}
+
+#[test]
+fn nor_does_it_delete_a_store_that_has_been_started_or_used_since() {
+    let mut fleet = started();
+    let earlier = User::new(&fleet);
+    let mut used = earlier.start("used", &[]);
+    fleet.back_up(KEEPER, "old");
+    let first = earlier.start("twice", &[]);
+    [&first, &used].into_iter().for_each(|store| earlier.delete(store));
+
+    go_back(&mut fleet);
+    let later = User::new(&fleet);
+    let mut second = later.start("twice", &[]);
+    assert_eq!(first.id, second.id);
+    later.finish(&mut second, 0..5);
+    later.use_again(&used).unwrap();
+    later.finish(&mut used, 0..5);
+    for user in [&earlier, &later, &User::new(&fleet)] {
+        assert!(user.finds(&second) && user.finds(&used));
+    }
+}
+
+#[test]
+fn a_receipt_restores_only_a_retention_that_deletes_no_more() {
+    let mut fleet = started();
+    let retention = |version, days: u64| Retention {
+        version,
+        delete_after: Some(Duration::from_hours(24 * days)),
+        kept: Vec::new(),
+    };
+    let [strict, lenient] = [(); 2].map(|()| User::new(&fleet));
+    let in_force =
+        |user: &User| block_on(user.ledger.catalog_of_fleet()).unwrap().retention().clone();
+    block_on(audit::retain(&strict.client, &retention(1, 30))).unwrap();
+    fleet.back_up(KEEPER, "old");
+    block_on(audit::retain(&strict.client, &retention(2, 1))).unwrap();
+    block_on(audit::retain(&lenient.client, &retention(3, 90))).unwrap();
+
+    go_back(&mut fleet);
+    assert_eq!(in_force(&strict), retention(1, 30));
+    assert_eq!(in_force(&lenient), retention(3, 90));
+}
+
+#[test]
+fn a_file_that_is_freed_just_before_a_new_store_names_it_is_stored_again() {
+    let fleet = started();
+    let (user, build) = (User::new(&fleet), Hash::of(b"build"));
+    let first = user.start("first", &["build"]);
+    let second = user.start_after("second", &["build"], || {
+        user.delete(&first);
+        eventually("the build is freed", || !inputs(&fleet, 0).contains(&build));
+    });
+    user.expect_inputs(&second);
+}

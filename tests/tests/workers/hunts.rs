@@ -94,7 +94,9 @@ fn a_fleets_stores_are_compared_and_searched_by_their_names() {
         .bench
         .write("bad.yaml", tidelock_tests::alone("sh", "-c 'echo fatal: no quorum; exit 1'"));
     let _worker = rig.spawn_as("one", &worker_command("one"), "true");
-    end(rig.submit("monday", "hunt bad.yaml --store monday --runs 2 --keep-going")).expect(1);
+    let monday =
+        rig.submit("monday", "hunt bad.yaml --store monday --runs 2 --keep-going --shrink 50%");
+    end(monday).expect(1).says("shrunk: ");
     let tuesday =
         rig.submit("tuesday", "hunt bad.yaml --store tuesday --runs 2 --seed 1 --known monday");
     end(tuesday).expect(0).says("0 new, 1 ongoing");

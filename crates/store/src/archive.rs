@@ -213,18 +213,26 @@ fn read_number(stream: &mut impl Read) -> io::Result<u64> {
     stream.read_exact(&mut bytes).map_err(damage).map(|()| u64::from_le_bytes(bytes))
 }
 
+/// Which of a run's files are written out. All are checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Files {
+    All,
+    /// Readers of the trace need nothing in `hosts/`, which has most of the files and often most of the bytes.
+    WithoutHosts,
+}
+
 /// `folder` must be empty. Links are made last, so nothing is ever written through one.
 pub fn unpack(
     packed: impl Read,
     known_bytes: u64,
     beginning: Option<&File>,
-    folder: &Path,
+    (folder, files): (&Path, Files),
 ) -> io::Result<Manifest> {
     let packed_bytes =
         Cell::new(beginning.map(File::metadata).transpose()?.map_or(0, |file| file.len()));
     let (head, stream) = open(Counting { inner: packed, bytes: &packed_bytes }, known_bytes)?;
     let mut stream = BufReader::with_capacity(BUFFER_BYTES as usize, stream);
-    match write_files(&head, beginning, &mut stream, &packed_bytes, folder) {
+    match write_files(&head, beginning, &mut stream, &packed_bytes, folder, files) {
         // The folder was empty, so it is the manifest's names that clash.
         Err(error) if matches!(error.kind(), AlreadyExists | NotADirectory | InvalidFilename) => {
             return Err(invalid(error));
@@ -246,7 +254,9 @@ fn write_files(
     mut stream: impl BufRead,
     packed_bytes: &Cell<u64>,
     folder: &Path,
+    files: Files,
 ) -> io::Result<()> {
+    let is_wanted = |name: &str| files == Files::All || !Path::new(name).starts_with(layout::HOSTS);
     let require_paid = |room: &Room| match room.is_paid_by(packed_bytes.get()) {
         true => Ok(()),
         false if !skips_holes && room.due() > room.bytes => Err(io::Error::other(Error::refused(
@@ -267,13 +277,17 @@ fn write_files(
     File::create_new(folder.join(MANIFEST))?.write_all(&manifest.to_bytes())?;
     for (name, stored) in &manifest.files {
         let path = folder.join(name);
-        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        if is_wanted(name) {
+            fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        }
         match *stored {
             Stored::File { bytes, .. } => {
-                let (file, mut hasher) =
-                    (File::create_new(path)?, FileHasher::new(manifest.format, name));
+                let (file, mut hasher) = (
+                    is_wanted(name).then(|| File::create_new(path)).transpose()?,
+                    FileHasher::new(manifest.format, name),
+                );
                 let (mut to, piece_bytes) =
-                    (Sparse::new(&file), hasher.piece_bytes().filter(|_| skips_holes));
+                    (file.as_ref().map(Sparse::new), hasher.piece_bytes().filter(|_| skips_holes));
                 while hasher.count() < bytes {
                     if let Some(piece_bytes) = piece_bytes {
                         let hole = read_number(&mut stream)?;
@@ -281,7 +295,9 @@ fn write_files(
                             return Err(invalid(format!("{name} has no such hole")));
                         }
                         hasher.skip(hole);
-                        to.skip(hole);
+                        if let Some(to) = &mut to {
+                            to.skip(hole);
+                        }
                     }
                     let length = (bytes - hasher.count()).min(piece_bytes.unwrap_or(bytes));
                     let mut from = stream.by_ref().take(length);
@@ -294,7 +310,7 @@ fn write_files(
                         room.add(hasher.count(), piece);
                         require_paid(&room)?;
                         hasher.update(piece);
-                        to.write_all(piece)?;
+                        to.as_mut().map(|to| to.write_all(piece)).transpose()?;
                         let length = piece.len();
                         from.consume(length);
                     }
@@ -303,14 +319,16 @@ fn write_files(
                     }
                 }
                 require_checksum(name, hasher, stored)?;
-                to.flush()?;
+                to.as_mut().map(Write::flush).transpose()?;
             }
-            Stored::EmptyFolder {} => fs::create_dir(path)?,
-            Stored::Link { .. } => {}
+            Stored::EmptyFolder {} if is_wanted(name) => fs::create_dir(path)?,
+            Stored::EmptyFolder {} | Stored::Link { .. } => {}
         }
     }
     for (name, stored) in &manifest.files {
-        if let Stored::Link { link } = stored {
+        if let Stored::Link { link } = stored
+            && is_wanted(name)
+        {
             symlink(link, folder.join(name))?;
         }
     }

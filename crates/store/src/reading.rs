@@ -5,12 +5,13 @@ use std::path::Path;
 use tidelock_trace::{Manifest, Run};
 use tidelock_untrusted::private::temporary_folder;
 
+use crate::archive::Files;
 use crate::error::cannot;
 use crate::traces::Packed;
 use crate::{Error, History, Result, Sweep, Watch, blocking};
 
 impl Sweep {
-    /// Returns what `read` finds in the run of `history`. It is called on a thread that may block.
+    /// Returns what `read` finds in the run of `history`. It is called on a thread that may block, and the run has no `hosts/`.
     pub async fn read_run<T: Send + 'static>(
         &self,
         watch: &Watch,
@@ -21,7 +22,7 @@ impl Sweep {
         let unpack = async |packed: Packed| {
             let folder =
                 temporary_folder(&parent, ".tidelock-").map_err(cannot("write in", &parent))?;
-            packed.unpack(folder.path()).await.map(|_| folder)
+            packed.unpack_only(Files::WithoutHosts, folder.path()).await.map(|_| folder)
         };
         let folder = self.with_any_copy(watch, history, &parent, unpack).await?;
         Ok(blocking(move || read(&Run::open(folder.path())?)).await?)

@@ -65,9 +65,17 @@ impl Packed {
 
     /// Unpacks into `folder`, which is empty.
     pub async fn unpack(self, folder: &Path) -> Result<Manifest> {
+        self.unpack_only(archive::Files::All, folder).await
+    }
+
+    pub(crate) async fn unpack_only(
+        self,
+        files: archive::Files,
+        folder: &Path,
+    ) -> Result<Manifest> {
         let (into, beginning) = (folder.to_owned(), self.beginning.clone());
         let read = move |packed, bytes| {
-            Ok((archive::unpack(packed, bytes, beginning.as_deref(), &into)?, ()))
+            Ok((archive::unpack(packed, bytes, beginning.as_deref(), (&into, files))?, ()))
         };
         Ok(self.read_with(folder, read).await?.0)
     }

@@ -51,7 +51,8 @@ impl Shrink {
             note(format_args!("the smallest so far is in {best_file}; storing its run"));
         }
         attempt::summarise(&shrinking.store(&found)?);
-        note(format_args!("from {}\nto   {}", found.shrunk.from, found.shrunk.to));
+        note(format_args!("from {}", found.shrunk.from));
+        note(format_args!("to   {}", found.shrunk.to));
         found.remarks.iter().for_each(note);
         let (out, stored) = (self.out.display(), Recipe::scenario_in(&self.out));
         note(format_args!("stored in {out}; the scenario is {}", stored.display()));

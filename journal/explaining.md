@@ -78,3 +78,28 @@ Most of the time now goes into the proof. Its second and third runs start from t
 Where time is plenty, the next steps of a bisection are run at once, which changes no answer. That gain in real time was not measured.
 
 **The first cast often misses under chaos.** In six of seven chaotic Driftnets of 390 hosts it lacked one relay. [The second has it](bugs/explain-excerpt-astray.md), and led to the race in all six.
+
+## A quarter of the price
+
+**Problem.** On the full Driftnet `explain` used up its ten minutes, though it had shown the moment after three and a half. The rest bought one run for each of the odds, and a search for the last fault that could not end.
+
+Seed 1, by release builds, once each, in core-seconds. The load was 50 to 80 for the old build, and about 100 for the new one.
+
+| step | before | after | change |
+|---|---|---|---|
+| read the trace | 8 | 9 | |
+| record the cast's packets | 38 | 42 | |
+| bisect in the excerpt | about 25 | 21 | **the relay and the moment are named in the progress line, at 72** |
+| the future that goes well | about 55 | about 55 | |
+| the two that fail | 81 | about 50 | they are cut short after the failure, and still start at the first one's snapshot |
+| the odds and the last fault | 344 | 0 | left out with fewer than 64 runs to spend; a starred strike is the last fault in any case |
+| in all | 551 | **180** | |
+
+That is a third, and the aim of 135 is missed for the proof. What is left is four runs of all hosts, of 20, 30, 10 and 10 simulated seconds.
+
+- An earlier `stop_time` would have cut the failing runs short as well, but it is part of a snapshot's past. So a run can now end at a time and be judged as if a failure had ended it.
+- To prove the failing side in the excerpt would save 50 and meet the aim. We decided against it: silent hosts can cause a timeout by themselves, and the star would then be on the request.
+- Shrinking first costs 264 at this size, and names a relay of another run. It is used only where no excerpt can be made.
+- Not tried: trials that record no calls or packets, which would also spare a restored run its old records; and snapshots saved by the recording, from which the first proof could start.
+
+Where a packet was read is now asked in the excerpt too, which saves one more whole run when the event is a packet.

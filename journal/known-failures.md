@@ -42,3 +42,6 @@ An assertion that no run meets also kept a night red, and a known failure can be
 | **read the smallest run of each signature when asked** | a second pass over the ledger, and five runs a signature | chosen; old stores get examples too |
 
 What `shrink` finds is kept in the user's cache, as `explain`'s result is. A new kind of fact would take it to other machines, but the released build refuses a ledger that has one.
+
+On a store of 5,000 short runs, of which 1,530 had failed, `results --json` took 0.21 core-seconds and `report` 0.24, against 0.15 for plain `results`.
+`trace output` has to unpack every run. That took 3.5 ms each, three quarters of it in making and removing files, so it now leaves out `hosts/`.

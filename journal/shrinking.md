@@ -139,3 +139,32 @@ NATS has that failure in one seed of 24, and had it in none of 64 thinned runs, 
 
 We had guessed that the old search was stuck on Redis too. It drops all delays at once, which works there. So those two tries now come first, and then thinning.
 That last order has not been timed.
+
+## A real cluster for the price of 40 runs
+
+**Problem.** `shrink` on four MinIO nodes was not done after 870 core-seconds. A log of each step on three etcd members (`bench/stale_reads.yaml`) showed where such time goes.
+
+| waste | change |
+|---|---|
+| every list ran on all jobs, though its first or second variant mostly won | a race starts with one job, and gains one for each try that passes |
+| ten tries, each nearly a whole run, bisected 1,098 strikes to 986 | that bisection stops at an eighth |
+| four whole runs looked for a control before any fault had gone | the control is looked for when hosts or time are first to go |
+| thinning came upon a short run with few faults only by chance | the last 1, 2, 4 and 8 incidents are tried first, at the start of chaos, under three seeds |
+
+The last one gains the most. In three of the first four runs it took over 600 strikes to under 20 within five tries and 14 core-seconds, and each later try cost a fifth of a run.
+The other changes' own gains were not measured apart.
+
+**A wrong guess** was that thinning should then go on. With 19 faults left, seed 14 spent 126 tries and 130 core-seconds on it for six faults, and ran out of time with ten.
+Faults at fixed times hardly shift each other, so up to 32 are now left out by kinds and halves first. That seed then ended with four, in 100 core-seconds.
+
+Whole searches with `--jobs 4`, by release builds, once each, on a machine with a load of 100 to 700. The price is the search's CPU over that of the seed's own run. Only seed 14 was looked at while tuning.
+
+| seed | 4 | 8 | 10 | 14 | 15 | 17 | 21 | 22 |
+|---|---|---|---|---|---|---|---|---|
+| strikes | 863 | 2,183 | 1,119 | 1,601 | 3,252 | 2,857 | 2,007 | 2,270 |
+| faults left | 1 | 1 | 1 | 4 | 1 | 1 | 1 | 1 |
+| price in runs | 9 | 9 | 10 | 26 | 6 | 17 | 7 | 9 |
+| the old search | 13 | | | | 9 | | 18 | |
+
+So the old search also met the price on those three. On seed 13 it was stopped at 7 faults after 33 runs' worth, where the new one ended with one after 5.
+This failure is common, and one partition sets it off. A rare one still needs luck, and MinIO was not tried again.

@@ -7,6 +7,7 @@ mod causes;
 mod lab;
 mod marks;
 mod memory;
+mod networks;
 mod plot;
 mod processes;
 mod rows;

@@ -23,8 +23,12 @@ pub fn cpu_s(engine: u32) -> Result<f64> {
 /// Its page tables, and its share of the memory that it maps. That includes all that a guest maps.
 /// Real files are left out: among thousands, a process's share of them is next to nothing.
 pub fn bytes_of(pid: u32) -> u64 {
-    let share = |kind| field(pid, "smaps_rollup", kind);
-    let parts_kib = [share("Pss_Anon:"), share("Pss_Shmem:"), field(pid, "status", "VmPTE:")];
+    private_bytes_of(pid) + (field(pid, "smaps_rollup", "Pss_Shmem:").unwrap_or(0) << 10)
+}
+
+/// The same without shared memory.
+pub fn private_bytes_of(pid: u32) -> u64 {
+    let parts_kib = [field(pid, "smaps_rollup", "Pss_Anon:"), field(pid, "status", "VmPTE:")];
     parts_kib.into_iter().flatten().sum::<u64>() << 10
 }
 

@@ -105,6 +105,25 @@ pub const ROWS: &[Row] = rows! {
         "shrink-worst" "the same, the dearest" "runs",
         "shrink-faults" "the same, the most that were left" "faults",
     }
+    "exits" super::networks::exits { "exits" "a fork and an exit beside 5,000 hosts: CPU" "x alone" AtMost(1.3), }
+    "peers" super::networks::peers {
+        "go-peers" "300 peers in Go: CPU" "s",
+        "go-peers-memory" "300 peers in Go: memory" "GiB",
+        "node-peers" "300 peers in Node.js: CPU" "s",
+        "node-peers-memory" "300 peers in Node.js: memory" "GiB",
+        "python-peers" "300 peers in Python: CPU" "s",
+        "python-peers-memory" "300 peers in Python: memory" "GiB",
+    }
+    "tor-400" super::networks::tor_400 {
+        "tor-400" "400 Tors: CPU" "s",
+        "tor-400-memory" "400 Tors: memory" "GiB",
+        "tor-400-wall" "400 Tors: wall time on 4 workers" "s",
+    }
+    "tor-3900" super::networks::tor_3900 {
+        "tor-3900" "3,900 Tors: CPU" "s" AtMost(2050.0),
+        "tor-3900-memory" "3,900 Tors: memory" "GiB" AtMost(28.0),
+        "tor-3900-wall" "3,900 Tors: wall time on 16 workers" "s" AtMost(400.0),
+    }
     "examples" examples {
         "tor" "the Tor example: CPU" "s",
         "go-example" "the Go example: CPU" "s",

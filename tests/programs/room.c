@@ -92,8 +92,8 @@ int main(int count, char **arguments) {
         long result = step(kind, &files[place], names[place], offset, length);
         const char *error = result == -1 ? strerror(errno) : result == -SIGBUS ? "SIGBUS" : "fine";
         struct stat status;
-        /* ext4 gives out freed blocks only after a commit. */
-        if (syncfs(files[place]) || fstat(files[place], &status)) return 2;
+        /* ext4 counts freed blocks only after a commit, and may let its waiters go first. The next commit comes later. */
+        if (syncfs(filler) || fchmod(filler, 0600) || syncfs(filler) || fstat(files[place], &status)) return 2;
         printf("call %d on %s at %ld+%ld: %ld, %s; size %ld, %ld sectors, %ld free\n", kind, names[place], offset,
                length, result, error, status.st_size, status.st_blocks, free_blocks());
     }

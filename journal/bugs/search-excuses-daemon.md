@@ -8,6 +8,6 @@
 
 **Test.** `borrowed_excuses::only_a_subshell_with_a_parent_shares_the_excuse_of_a_search`.
 
-**Cost.** `sh -c 'grep -q word file && load' &` is asked about. So is `tee >(sort | grep ERROR)`, whose subshell outlives its parent. A daemon that becomes the `grep` by `exec` stays open as `daemon-becomes-search`. A subshell that writes, searches and then exits with 1 still passes, as it did before: `set -x` leaves the same facts.
+**Cost.** `sh -c 'grep -q word file && load' &` is asked about. So is `tee >(sort | grep ERROR)`, whose subshell outlives its parent. A subshell that writes, searches and then exits with 1 still passes, as it did before: `set -x` leaves the same facts.
 
 **Found by** an independent test of verdicts.

@@ -101,6 +101,21 @@ fn only_a_subshell_with_a_parent_shares_the_excuse_of_a_search() {
 }
 
 #[test]
+fn a_process_that_becomes_a_search_answers_for_what_it_wrote_before() {
+    let fails = "sleep 2; warn qq(fatal\\n); exec qw(grep -q word /dev/null)";
+    check_scripts(
+        "",
+        &[
+            (&format!("setsid -f perl -e '{fails}'; exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("perl -e '{fails}' & exec sleep 1d"), RUNS_ON, Asks),
+            (&format!("perl -e 'fork and exit; {fails}'; exec sleep 1d"), RUNS_ON, Asks),
+            ("set -x; echo fine > >(grep word); exec sleep 1d", RUNS_ON, Passes),
+            ("sleep 2 | grep word & exec sleep 1d", RUNS_ON, Passes),
+        ],
+    );
+}
+
+#[test]
 fn a_server_that_has_run_in_the_foreground_is_no_launcher_at_its_next_start() {
     let serves = server("sleep 99");
     check_scripts(

@@ -34,6 +34,8 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let streams = [Fd(0), Fd(1)].map(|fd| kernel.process().descriptors.get(fd));
     let is_piped = streams.iter().flatten().any(|open| kernel.files[open.file].is::<Pipe>());
     let process = kernel.process();
+    // What a fork writes on its parent's behalf, such as the trace of `set -x`, is none of the program's words.
+    process.history.deeds.has_written &= process.has_execed || process.parent == Pid::INIT;
     process.history.note_exec(program.installed.clone(), is_piped);
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();

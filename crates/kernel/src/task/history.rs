@@ -66,7 +66,7 @@ impl History {
     }
 
     pub fn note_exec(&mut self, installed: Option<Rc<InstalledProgram>>, is_piped: bool) {
-        (self.installed, self.began_piped, self.deeds.has_written) = (installed, is_piped, false);
+        (self.installed, self.began_piped) = (installed, is_piped);
         (self.latest_collected, self.youngest_collected) = (None, None);
     }
 

@@ -45,7 +45,7 @@ The dearest are the Java and Tor examples, five tests of `forks` that hash 0.5 t
 - **Huge pages for the compiler's allocator** halved its page faults and saved about 6% on one crate. Not adopted.
 - **Merging the 150 test programs** was not needed. They are built while the shim is, and without incremental files they are small.
 - **A process for each test** made `ourselves` compile its guests 300 times. It now has twenty seeds to a test.
-- **A `du` of the temporary folder** failed two tests of checkers, and so showed a bug: [walker-hides-unpinned-folder](../docs/known-issues.md).
+- **A `du` of the temporary folder** failed two tests of checkers, and so showed a bug: [walker-hides-unpinned-folder](bugs/walker-hides-unpinned-folder.md).
 
 ## Traps
 

@@ -99,6 +99,27 @@ checks: [{{ run: [sh, -c, '! grep -h opened $TIDELOCK_SCENARIO_FOLDER/$(echo ata
 }
 
 #[test]
+fn another_programs_walk_through_the_copies_is_not_taken_for_the_checkers() {
+    let judged = |walks: u32, work: &str| {
+        let bench = with_ledgers();
+        // The walk is the checker's own child, so that it surely comes while the checker runs.
+        let (log, top) = (bench.path(".walks"), bench.path(""));
+        let walk = format!("echo >> {log:?}; [ $(wc -l < {log:?}) -gt {walks} ] || du -s {top:?}");
+        let scenario = format!(
+            "general: {{ stop_time: 1s }}
+hosts: {{ db: {{ processes: [{{ path: 'true' }}] }} }}
+checks: [{{ run: [sh, -c, '{walk}; {work}'] }}]"
+        );
+        bench.run(&scenario, "run", "")
+    };
+    judged(2, "! grep -h opened $TIDELOCK_SCENARIO_FOLDER/$(echo atad | rev)/*")
+        .expect(1)
+        .says("is not pinned");
+    judged(2, "true").expect(0);
+    judged(99, "true").expect(4).says("keeps walking");
+}
+
+#[test]
 fn replicas_that_agree_differ_only_by_the_ids_that_they_were_given() {
     let scenario = |options: &str| {
         format!(

@@ -25,6 +25,7 @@ use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::{FORMAT, layout};
 use tidelock_untrusted::private::temporary_folder;
 
+use super::decoys::Decoys;
 use super::room::{MIN_DISK_BYTES, free_bytes, has_room};
 use super::unpinned::Unpinned;
 use super::unread::{Completed, Watched};
@@ -50,6 +51,8 @@ const OUTSIDE_SIGNALS: [Signal; 7] = [
 ];
 /// The statuses by which `env`, a shell and the dynamic linker say that they couldn't start a program.
 const NOT_STARTED: [i32; 2] = [126, 127];
+/// How often a checker is run again because another program has walked through its copies.
+const MAX_REPEATS: u32 = 5;
 const ELF_MAGIC: &[u8] = b"\x7fELF";
 
 /// So that a missing checker is found before the run, and not after it.
@@ -76,11 +79,12 @@ pub fn run(
     hosts: &[HostId],
     evidence: &mut Evidence<'_>,
 ) -> Result<Option<Anomaly>> {
-    run_within(Allowance::FIRST, checker, hosts, evidence)
+    run_within(Allowance::FIRST, MAX_REPEATS, checker, hosts, evidence)
 }
 
 fn run_within(
     allowance: Allowance,
+    repeats: u32,
     checker: &Checker,
     hosts: &[HostId],
     evidence: &mut Evidence<'_>,
@@ -100,12 +104,18 @@ fn run_within(
     drop(group);
     // It may have left the group.
     let status = child.kill().and_then(|()| child.wait()).map_err(failed)?;
+    if copies.decoys.were_opened() {
+        drop((copies, withheld));
+        let problem = "a program keeps walking through the folder around its copies, so what it read is unknown";
+        let repeats = repeats.checked_sub(1).ok_or_else(|| failed(io::Error::other(problem)))?;
+        return run_within(allowance, repeats, checker, hosts, evidence);
+    }
     // On a stand-in for an input it may have done anything, even hung.
     let opened = copies.unseen.opened().map_err(failed)?;
     if let Some(path) = copies.unseen.first_withheld(&opened) {
         if allowance == Allowance::FIRST {
             drop(copies);
-            return run_within(Allowance::LAST, checker, hosts, evidence);
+            return run_within(Allowance::LAST, repeats, checker, hosts, evidence);
         }
         copies.unseen.record_folders(evidence.inputs)?;
         let text = format!(
@@ -265,7 +275,9 @@ fn wait(
 
 /// A temporary folder with the hosts' outputs and the checker's pinned files.
 struct Copies {
-    folder: TempDir,
+    folder: PathBuf,
+    decoys: Decoys,
+    _around: TempDir,
     /// It stands in for the machine's temporary folder, if that is full, read-only or relative.
     temporary: Option<PathBuf>,
     /// A file of the hosts' that isn't there.
@@ -283,12 +295,14 @@ impl Copies {
         allowance: Allowance,
     ) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
-        let folder = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
+        let _around = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
+        let (decoys, folder) = Decoys::lay(_around.path())?;
         let is_fit = env::temp_dir().is_absolute() && has_room(&env::temp_dir());
-        let temporary = (!is_fit).then(|| folder.path().join("tmp"));
+        let temporary = (!is_fit).then(|| folder.join("tmp"));
         temporary.as_ref().map(fs::create_dir).transpose()?;
         let (watched, unseen, mut partial) = (Watched::default(), Unseen::default(), Vec::new());
-        let mut copies = Self { folder, temporary, lacking: None, watched, unseen };
+        let mut copies =
+            Self { folder, decoys, _around, temporary, lacking: None, watched, unseen };
         fs::create_dir(copies.outputs())?;
         for &host in hosts {
             let name = evidence.resolved.world().name(host);
@@ -349,15 +363,15 @@ impl Copies {
     }
 
     fn writable_folders(&self) -> impl Iterator<Item = PathBuf> {
-        [self.folder.path().into()].into_iter().chain(self.temporary.is_none().then(env::temp_dir))
+        [self.folder.clone()].into_iter().chain(self.temporary.is_none().then(env::temp_dir))
     }
 
     fn outputs(&self) -> PathBuf {
-        self.folder.path().join(layout::HOSTS)
+        self.folder.join(layout::HOSTS)
     }
 
     fn history(&self) -> PathBuf {
-        self.folder.path().join("history.jsonl")
+        self.folder.join("history.jsonl")
     }
 
     fn write_history(&self, history: &History) -> io::Result<()> {
@@ -367,7 +381,7 @@ impl Copies {
     }
 
     fn files(&self) -> PathBuf {
-        self.folder.path().join("pinned")
+        self.folder.join("pinned")
     }
 
     /// The copies lie as the originals did, so that relative paths between them still hold.

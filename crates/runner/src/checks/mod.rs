@@ -5,6 +5,7 @@ pub mod catalog;
 pub mod checker;
 pub mod containers;
 mod copies;
+mod decoys;
 pub mod history;
 pub mod lines;
 mod patterns;

@@ -10,6 +10,5 @@ A second collection inside the test's own process was the first plan. It would d
 **Test.** `test_plugin.py`: `test_a_reading_of_the_clock_is_known_by_no_looks`.
 
 **Cost.** One more simulation for each file with parameters, and two if any differs. A random parameter is still carried, and stored with its runs.
-One string or number that is made from both the clock and a variable is made anew, without the variable: `tests/known_bugs/unscripted/plugin-mixed-part-loses-variable`.
 
 **Found by** an independent test of the pytest plugin.

@@ -341,6 +341,25 @@ def test_date_of_a_variable(given): assert given == ["YEAR-02-02"]
     run(pytester, test.replace("YEAR", year)).assert_outcomes(passed=6)
 
 
+def test_one_part_from_the_clock_and_a_variable_never_passes_without_the_variable(pytester: pytest.Pytester, monkeypatch: pytest.MonkeyPatch) -> None:
+    test = """
+import os
+from datetime import date
+pytestmark = pytest.mark.tidelock(SCENARIO, seeds=1)
+MODE = os.getenv("MODE", "good")
+
+@pytest.mark.parametrize("given", [[f"{MODE}-{date.today()}"]])
+def test_mixed(given): assert given[0].startswith("good")
+
+@pytest.mark.parametrize("given", [(MODE, date.today(), time.time())])
+def test_pair(given): assert given[:2] == ("bad", date.today()) and 0 <= time.time() - given[2] < 60
+"""
+    monkeypatch.setenv("MODE", "bad")
+    result = run(pytester, test)
+    result.assert_outcomes(passed=1, failed=1)
+    result.stdout.fnmatch_lines(["*_ test_mixed*", "*`given` has another value inside*"])
+
+
 def test_the_cache_starts_empty_in_each_seed(pytester: pytest.Pytester) -> None:
     test = """
 @pytest.mark.tidelock(SCENARIO, seeds=2)

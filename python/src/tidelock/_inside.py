@@ -6,6 +6,7 @@ import os
 import pickle
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Generator
 from contextlib import redirect_stderr
 from pathlib import Path
@@ -18,6 +19,27 @@ import pytest
 STDERR = os.fdopen(os.dup(sys.stderr.fileno()), "w", buffering=1, encoding="utf-8", errors="backslashreplace")
 #: Threads that redirect `sys.stderr` at once would not put it back.
 PRINTING = threading.RLock()
+#: In a control, the variables that the project's code has looked for in vain.
+MISSED: set[str] = set()
+
+
+def is_projects(source: Path, project: Path) -> bool:
+    return "site-packages" not in source.parts and source.is_relative_to(project)
+
+
+def note_missed_variables(project: Path) -> None:
+    look_up = os._Environ.__getitem__
+
+    def noting(environment: Any, name: Any) -> Any:
+        try:
+            return look_up(environment, name)
+        except KeyError:
+            sources = (frame.f_code.co_filename for frame, _line in traceback.walk_stack(sys._getframe(1)))
+            if any(source != __file__ and is_projects(Path(source), project) for source in sources):
+                MISSED.add(os.fsdecode(name))
+            raise
+
+    cast(Any, os._Environ).__getitem__ = noting
 
 
 class BothHooks:
@@ -43,8 +65,7 @@ class ForVerdict(logging.Formatter):
         self.project = project
 
     def format(self, record: logging.LogRecord) -> str:
-        source = Path(record.pathname)
-        is_librarys = "site-packages" in source.parts or not source.is_relative_to(self.project)
+        is_librarys = not is_projects(Path(record.pathname), self.project)
         if not record.exc_info or (is_librarys and record.levelno >= logging.ERROR):
             return super().format(record)
         error = record.exc_info[1]
@@ -147,12 +168,15 @@ class Inside:
         if session.config.option.collectonly:
             from tidelock._parameters import outlines
 
-            print("The parameters are:", json.dumps({item.nodeid: outlines(item) for item in session.items}))
+            print("The parameters are:", json.dumps([{item.nodeid: outlines(item) for item in session.items}, sorted(MISSED)]))
 
 
 def main() -> int:
     inside = Inside(bytes.fromhex(sys.argv[1]))
-    status = pytest.main([unquote(argument) for argument in sys.argv[2:]], plugins=[inside])
+    os.environ.update(json.loads(bytes.fromhex(sys.argv[2])))
+    if "--collect-only" in sys.argv:
+        note_missed_variables(Path.cwd())
+    status = pytest.main([unquote(argument) for argument in sys.argv[3:]], plugins=[inside])
     if status == pytest.ExitCode.OK and inside.has_passed:
         # The scenario's check looks for this line. An exit with 0 is not enough: `pytest.exit` can give that.
         os.write(inside.stdout, b"\nThe test has passed.\n")

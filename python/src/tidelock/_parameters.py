@@ -1,7 +1,8 @@
 """A test is collected twice, and its parameters may come from what differs inside a simulation, such as a variable.
 
 A parameter has its outside value, but for the parts that come from the clock. Those are the parts that differ between two
-*controls*: simulations that only collect the tests, and are alike but for their clocks.
+*controls*: simulations that only collect the tests, and are alike but for their clocks. A part that also changes in
+a third, which has the variables that the first looked for in vain, has no right value inside.
 """
 
 import copy
@@ -32,14 +33,16 @@ def outlines(item: pytest.Item) -> dict[str, Outline]:
     return {name: _outline(value) for name, value in _values(item).items()}
 
 
-def pack(item: pytest.Item, controls: tuple[dict[str, Outline], dict[str, Outline]] | None) -> Parameters:
-    """`controls` has the test's outlines in both of those. Without them no value can be carried, since any may hold the real date."""
+def pack(item: pytest.Item, controls: list[dict[str, Outline]] | None) -> Parameters:
+    """`controls` has the test's outlines in those three. Without them no value can be carried, since any may hold the real date."""
     packed: Parameters = {}
     for name, value in _values(item).items():
-        ways = _differences(controls[0].get(name, ""), controls[1].get(name, "")) if controls else []
-        pickled = None
+        first, later, with_variables = (control.get(name, "") for control in controls or [{}, {}, {}])
+        ways, from_variables = _differences(first, later), _differences(first, with_variables)
+        is_mixed = any(one[: len(other)] == other[: len(one)] for one in ways for other in from_variables)
+        ways, pickled = [] if is_mixed else ways, None
         with suppress(Exception):
-            pickled = pickle.dumps(_graft(value, None, ways)) if controls else None
+            pickled = pickle.dumps(_graft(value, None, ways)) if controls and not is_mixed else None
         packed[name] = (ways, _digest(value, ways), pickled if pickled and len(pickled) <= MAX_CARRIED_BYTES else None)
     return packed
 

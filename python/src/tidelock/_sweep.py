@@ -64,8 +64,8 @@ class Sweep:
         text = f"seed {seed} failed. The test printed:\n{output or '(nothing)'}\n\n{summary}\n\nTo replay seed {seed}:\n  {replay}"
         return Report(text, has_failed_seed=BEGUN in printed and any(result["outcome"] == "failed" for result in results))
 
-    def collect(self, origin: Path, driver: Mapping[str, object], start_s: int) -> dict[str, Any]:
-        """Runs a `driver` that only collects tests, from this time on. Returns the outlines that it prints, or none if it fails."""
+    def collect(self, origin: Path, driver: Mapping[str, object], start_s: int) -> tuple[dict[str, Any], list[str]]:
+        """Runs a `driver` that only collects tests, from this time on. Returns its outlines and missed variables, or none if it fails."""
         idle = {"general": {"stop_time": f"{start_s + 3600}s"}, "hosts": {"idle": {"processes": [{"path": "true"}]}}}
         process = json.dumps({**driver, "start_time": f"{start_s}s"})
         path, run = self.folder / "control.yaml", self.folder / "control"
@@ -74,8 +74,8 @@ class Sweep:
         printed = "".join(file.read_text(encoding="utf-8", errors="replace") for file in run.glob("hosts/driver/*.stdout"))
         shutil.rmtree(run, ignore_errors=True)
         path.unlink()
-        outlines: dict[str, Any] = json.loads(printed.partition(OUTLINES)[2].partition("\n")[0] or "{}")
-        return outlines
+        outlines, missed = json.loads(printed.partition(OUTLINES)[2].partition("\n")[0] or "[{}, []]")
+        return outlines, missed
 
     def _tidelock(self, *arguments: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
         command = [self.program, *arguments]

@@ -4,6 +4,7 @@ A marked test doesn't run in the pytest that collected it. That one sweeps the t
 one more host runs pytest again, for that test alone. So the test's fixtures run inside the simulation too.
 """
 
+import json
 import os
 import pickle
 import re
@@ -31,8 +32,8 @@ if TYPE_CHECKING:
 RUNS = ".tidelock-runs"
 #: When the two controls of a file's parameters start. No part of one's date or time is the other's, or today's.
 CONTROL_STARTS_S = (10_000 * 86_400, 10_400 * 86_400 + 47_231)
-#: By the test's file and the control's start, the outlines of each of its tests.
-CONTROLS = pytest.StashKey[dict[tuple[Path, int], dict[str, dict[str, _parameters.Outline]]]]()
+#: By the test's file, the control's start and its variables: the outlines of each test, and the variables that were missed.
+CONTROLS = pytest.StashKey[dict[tuple[Path, int, tuple[str, ...]], tuple[dict[str, dict[str, _parameters.Outline]], list[str]]]]()
 
 
 @dataclass(frozen=True)
@@ -155,19 +156,22 @@ class SimulatedTest(pytest.Item):
         """Makes the controls, once for each file. One is enough for a test whose parameters are the same there."""
         own, known = _parameters.outlines(self.original), self.config.stash.setdefault(CONTROLS, {})
 
-        def in_control(start_s: int) -> dict[str, _parameters.Outline] | None:
-            if (self.path, start_s) not in known:
-                known[self.path, start_s] = sweep.collect(origin, self._process([str(self.path), "--collect-only"], {}), start_s)
-            return known[self.path, start_s].get(self.nodeid)
+        def in_control(start_s: int, variables: tuple[str, ...] = ()) -> dict[str, _parameters.Outline] | None:
+            key = (self.path, start_s, variables)
+            if key not in known:
+                known[key] = sweep.collect(origin, self._process([str(self.path), "--collect-only"], {}, variables), start_s)
+            return known[key][0].get(self.nodeid)
 
         if not own:
             return {}
         first = in_control(CONTROL_STARTS_S[0])
         second = first if first in (own, None) else in_control(CONTROL_STARTS_S[1])
-        return _parameters.pack(self.original, (first, second) if first and second else None)
+        missed = tuple(name for name in known[self.path, CONTROL_STARTS_S[0], ()][1] if name in os.environ)
+        third = first if first == second else in_control(CONTROL_STARTS_S[0], missed)
+        return _parameters.pack(self.original, [first, second, third] if first and second and third else None)
 
-    def _process(self, tests: list[str], parameters: _parameters.Parameters) -> dict[str, object]:
-        """Returns the scenario's entry for a pytest that takes only these `tests`."""
+    def _process(self, tests: list[str], parameters: _parameters.Parameters, variables: tuple[str, ...] = ()) -> dict[str, object]:
+        """Returns the scenario's entry for a pytest that takes only these `tests`, and has these `variables` of ours."""
         config = self.config
         arguments = list(tests)
         arguments += [f"--rootdir={config.rootpath}", f"--import-mode={config.option.importmode}"]
@@ -175,10 +179,11 @@ class SimulatedTest(pytest.Item):
         # Options such as `-n` and `--cov` are for the outer pytest, which also judges an `xfail`.
         arguments += ["-o", "addopts=", "--runxfail", "-o", "cache_dir=/dev/shm/pytest", "--capture=no", "--quiet", "-rN"]
         arguments += [f"-W{rule}" for rule in config.option.pythonwarnings or []]
+        values = json.dumps({name: os.environ[name] for name in variables}).encode().hex()
         script, options = Path(__file__).with_name("_inside.py"), pickle.dumps((self._own_options(), parameters)).hex()
         return {
             "path": sys.executable,
-            "args": ["-B", "-u", str(script), options, *(quote(argument, safe="/:=[] ") for argument in arguments)],
+            "args": ["-B", "-u", str(script), options, values, *(quote(argument, safe="/:=[] ") for argument in arguments)],
             "working_directory": str(config.rootpath),
             # The hosts' default environment must not take the test's assertions away.
             "environment": {"PYTHONPATH": os.pathsep.join(os.path.abspath(path) for path in sys.path), "PYTHONOPTIMIZE": ""},

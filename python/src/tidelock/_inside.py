@@ -27,7 +27,8 @@ def is_projects(source: Path, project: Path) -> bool:
     return "site-packages" not in source.parts and source.is_relative_to(project)
 
 
-def note_missed_variables(project: Path) -> None:
+def watch_variables(project: Path, shows: int, given: dict[str, str]) -> None:
+    """Notes each variable that is missed, and if it `shows` them supplies those that are `given`."""
     look_up = os._Environ.__getitem__
 
     def noting(environment: Any, name: Any) -> Any:
@@ -37,6 +38,8 @@ def note_missed_variables(project: Path) -> None:
             sources = (frame.f_code.co_filename for frame, _line in traceback.walk_stack(sys._getframe(1)))
             if any(source != __file__ and is_projects(Path(source), project) for source in sources):
                 MISSED.add(os.fsdecode(name))
+            if shows and name in given:
+                return given[name]
             raise
 
     cast(Any, os._Environ).__getitem__ = noting
@@ -173,9 +176,8 @@ class Inside:
 
 def main() -> int:
     inside = Inside(bytes.fromhex(sys.argv[1]))
-    os.environ.update(json.loads(bytes.fromhex(sys.argv[2])))
     if "--collect-only" in sys.argv:
-        note_missed_variables(Path.cwd())
+        watch_variables(Path.cwd(), *json.loads(bytes.fromhex(sys.argv[2])))
     status = pytest.main([unquote(argument) for argument in sys.argv[3:]], plugins=[inside])
     if status == pytest.ExitCode.OK and inside.has_passed:
         # The scenario's check looks for this line. An exit with 0 is not enough: `pytest.exit` can give that.

@@ -1,8 +1,8 @@
 """A test is collected twice, and its parameters may come from what differs inside a simulation, such as a variable.
 
 A parameter has its outside value, but for the parts that come from the clock. Those are the parts that differ between two
-*controls*: simulations that only collect the tests, and are alike but for their clocks. A part that also changes in
-a third, which has the variables that the first looked for in vain, has no right value inside.
+*controls*: simulations that only collect the tests, and are alike but for their clocks. A part that also differs between two
+more, which are alike but for the variables that the first looked for in vain, has no right value inside.
 """
 
 import copy
@@ -34,11 +34,11 @@ def outlines(item: pytest.Item) -> dict[str, Outline]:
 
 
 def pack(item: pytest.Item, controls: list[dict[str, Outline]] | None) -> Parameters:
-    """`controls` has the test's outlines in those three. Without them no value can be carried, since any may hold the real date."""
+    """`controls` has the test's outlines in those four. Without them no value can be carried, since any may hold the real date."""
     packed: Parameters = {}
     for name, value in _values(item).items():
-        first, later, with_variables = (control.get(name, "") for control in controls or [{}, {}, {}])
-        ways, from_variables = _differences(first, later), _differences(first, with_variables)
+        first, later, hidden, shown = (control.get(name, "") for control in controls or [{}] * 4)
+        ways, from_variables = _differences(first, later), _differences(hidden, shown)
         is_mixed = any(one[: len(other)] == other[: len(one)] for one in ways for other in from_variables)
         ways, pickled = [] if is_mixed else ways, None
         with suppress(Exception):

@@ -32,8 +32,10 @@ if TYPE_CHECKING:
 RUNS = ".tidelock-runs"
 #: When the two controls of a file's parameters start. No part of one's date or time is the other's, or today's.
 CONTROL_STARTS_S = (10_000 * 86_400, 10_400 * 86_400 + 47_231)
+#: As JSON: whether a control shows the variables that it is given, and their values.
+NO_VARIABLES = "[0, {}]"
 #: By the test's file, the control's start and its variables: the outlines of each test, and the variables that were missed.
-CONTROLS = pytest.StashKey[dict[tuple[Path, int, tuple[str, ...]], tuple[dict[str, dict[str, _parameters.Outline]], list[str]]]]()
+CONTROLS = pytest.StashKey[dict[tuple[Path, int, str], tuple[dict[str, dict[str, _parameters.Outline]], list[str]]]]()
 
 
 @dataclass(frozen=True)
@@ -156,7 +158,7 @@ class SimulatedTest(pytest.Item):
         """Makes the controls, once for each file. One is enough for a test whose parameters are the same there."""
         own, known = _parameters.outlines(self.original), self.config.stash.setdefault(CONTROLS, {})
 
-        def in_control(start_s: int, variables: tuple[str, ...] = ()) -> dict[str, _parameters.Outline] | None:
+        def in_control(start_s: int, variables: str = NO_VARIABLES) -> dict[str, _parameters.Outline] | None:
             key = (self.path, start_s, variables)
             if key not in known:
                 known[key] = sweep.collect(origin, self._process([str(self.path), "--collect-only"], {}, variables), start_s)
@@ -166,12 +168,14 @@ class SimulatedTest(pytest.Item):
             return {}
         first = in_control(CONTROL_STARTS_S[0])
         second = first if first in (own, None) else in_control(CONTROL_STARTS_S[1])
-        missed = tuple(name for name in known[self.path, CONTROL_STARTS_S[0], ()][1] if name in os.environ)
-        third = first if first == second else in_control(CONTROL_STARTS_S[0], missed)
-        return _parameters.pack(self.original, [first, second, third] if first and second and third else None)
+        missed = {name: os.environ[name] for name in known[self.path, CONTROL_STARTS_S[0], NO_VARIABLES][1] if name in os.environ}
+        # Both are given the values, since a longer argument would move each reading of the clock.
+        pair = [in_control(CONTROL_STARTS_S[0], json.dumps([shows, missed])) if missed and first != second else first for shows in (0, 1)]
+        controls = [control for control in (first, second, *pair) if control]
+        return _parameters.pack(self.original, controls if len(controls) == 4 else None)
 
-    def _process(self, tests: list[str], parameters: _parameters.Parameters, variables: tuple[str, ...] = ()) -> dict[str, object]:
-        """Returns the scenario's entry for a pytest that takes only these `tests`, and has these `variables` of ours."""
+    def _process(self, tests: list[str], parameters: _parameters.Parameters, variables: str = NO_VARIABLES) -> dict[str, object]:
+        """Returns the scenario's entry for a pytest that takes only these `tests`."""
         config = self.config
         arguments = list(tests)
         arguments += [f"--rootdir={config.rootpath}", f"--import-mode={config.option.importmode}"]
@@ -179,11 +183,10 @@ class SimulatedTest(pytest.Item):
         # Options such as `-n` and `--cov` are for the outer pytest, which also judges an `xfail`.
         arguments += ["-o", "addopts=", "--runxfail", "-o", "cache_dir=/dev/shm/pytest", "--capture=no", "--quiet", "-rN"]
         arguments += [f"-W{rule}" for rule in config.option.pythonwarnings or []]
-        values = json.dumps({name: os.environ[name] for name in variables}).encode().hex()
         script, options = Path(__file__).with_name("_inside.py"), pickle.dumps((self._own_options(), parameters)).hex()
         return {
             "path": sys.executable,
-            "args": ["-B", "-u", str(script), options, values, *(quote(argument, safe="/:=[] ") for argument in arguments)],
+            "args": ["-B", "-u", str(script), options, variables.encode().hex(), *(quote(argument, safe="/:=[] ") for argument in arguments)],
             "working_directory": str(config.rootpath),
             # The hosts' default environment must not take the test's assertions away.
             "environment": {"PYTHONPATH": os.pathsep.join(os.path.abspath(path) for path in sys.path), "PYTHONOPTIMIZE": ""},

@@ -2,7 +2,7 @@
 """The main job on this machine, and where its time goes: where_time_goes.py TIDELOCK SCENARIO SEEDS WORKERS [OPTION...]
 
 It sweeps the scenario through a fleet of worker processes, and replays a failing seed, or else the first.
-The options are the sweep's. The fleet's folder is made in the working folder, and deleted afterwards.
+The options are the sweep's, and `--pack` is the workers' too. The fleet's folder is made in the working folder, and deleted afterwards.
 """
 
 import json
@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from contextlib import ExitStack
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -108,12 +109,18 @@ def sweep_and_replay(tidelock: str, folder: Path, scenario: str, seeds: int, opt
     replay = watch(tidelock, "replay", folder / "run")
 
     start_s, wall_s = sweep[0].at_s, sweep[-1].at_s - sweep[0].at_s
-    most_s = show_workers([read_log(path, start_s) for path in folder.glob("fleet/worker*.log")])
+    most_s = show_workers([read_log(path, start_s) for path in folder.glob("worker*.log")])
     show_machine(sweep[0], min(sweep, key=lambda sample: abs(sample.at_s - start_s - most_s)))
     print(f"{len(failing)} failed. Seed {seed}, wall s / core-s:")
     for name, samples in (("  fetch", fetch), ("  replay", replay)):
         show(name, [samples[-1].at_s - samples[0].at_s, samples[-1].busy_s_since(samples[0])])
     print(f"sweep: {wall_s:.1f} s, {sweep[-1].busy_s_since(sweep[0]) / seeds:.2f} core-s a seed, {3600 * seeds / wall_s:.0f} seeds an hour")
+
+
+def start(running: ExitStack, command: list[str | Path], **streams: Any) -> "subprocess.Popen[Any]":
+    process = running.enter_context(subprocess.Popen(command, **streams))
+    running.callback(process.terminate)
+    return process
 
 
 def main() -> None:
@@ -123,13 +130,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="main-job-", dir=".") as name:
         folder = Path(name).resolve()
         os.environ["XDG_CACHE_HOME"] = os.environ["XDG_STATE_HOME"] = str(folder / "cache")
-        with subprocess.Popen([tidelock, "cluster", folder / "fleet", "--workers", workers], stdout=subprocess.PIPE) as cluster:
-            try:
-                if not (cluster.stdout and cluster.stdout.readline()):
-                    sys.exit("the fleet has not started")
-                sweep_and_replay(tidelock, folder, scenario, int(seeds), options)
-            finally:
-                cluster.terminate()
+        with ExitStack() as running:
+            cluster = start(running, [tidelock, "cluster", folder / "fleet", "--workers", "0"], stdout=subprocess.PIPE)
+            if not (cluster.stdout and cluster.stdout.readline()):
+                sys.exit("the fleet has not started")
+            worker = [tidelock, "worker", "--fleet", str(folder / "fleet/fleet.json"), "--jobs", "1", *{"--pack"} & {*options}]
+            for number in range(int(workers)):
+                log = running.enter_context((folder / f"worker{number}.log").open("w"))
+                start(running, [*worker, "--cache", folder / f"worker{number}"], stderr=log)
+            sweep_and_replay(tidelock, folder, scenario, int(seeds), options)
 
 
 if __name__ == "__main__":

@@ -50,6 +50,15 @@ void threads(void) {
     printf("total %ld\n", total);
 }
 
+_Alignas(4096) volatile long conclusion[512];
+
+// Computes for long enough to be metered, and too little to be counted.
+void ponder(void) {
+    asm volatile("mov $100000000, %%ecx; 1: .rept 8; imul %%rax, %%rax; .endr; dec %%ecx; jnz 1b" : : : "rax", "rcx", "cc");
+    conclusion[0] = 1;
+    getppid();
+}
+
 // All that a single step could show to a program, or get lost in.
 void awkward(void) {
     unsigned long seen[5], number = SYS_getpid;
@@ -204,6 +213,7 @@ int main(int, char **arguments) {
     if (!strcmp(arguments[1], "count")) count();
     if (!strcmp(arguments[1], "threads")) threads();
     if (!strcmp(arguments[1], "awkward")) awkward();
+    if (!strcmp(arguments[1], "ponder")) ponder();
     if (!strcmp(arguments[1], "clock")) watch_clock();
     if (!strcmp(arguments[1], "family")) family();
     if (!strcmp(arguments[1], "crash")) crash(NULL);

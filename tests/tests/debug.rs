@@ -370,6 +370,13 @@ fn a_watchpoint_sees_what_a_call_writes() {
 }
 
 #[test]
+fn a_watchpoint_stops_at_its_store_after_a_long_computation() {
+    let commands = ["break ponder", "continue", "watch -l conclusion[0]", "continue", "frame"];
+    let ended = debug(&stored("ponder", &[], 0), "run", &commands).expect(0);
+    ended.says("New value = 1").says("#0  ponder ()");
+}
+
+#[test]
 fn going_back_finds_a_write_after_which_the_process_long_did_not_run() {
     let bench = stored("receive", &[], 0);
     let back = ["watch -l receive::value[0]", "reverse-continue", "print receive::value[0]"];

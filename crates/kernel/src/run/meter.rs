@@ -267,7 +267,8 @@ impl Kernel {
             self.meter.phase = Phase::Metering;
             self.add_metered_work(0);
         }
-        is_suspicious
+        // A debugger comes first, since metering would lift the guards of its watchpoints.
+        is_suspicious && !self.is_watched()
     }
 
     /// Some process has worked for too long between two looks at its clock, at a time that nobody knows. Doesn't

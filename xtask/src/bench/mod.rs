@@ -13,6 +13,7 @@ mod processes;
 mod rows;
 mod samples;
 mod scenarios;
+mod small_machine;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -27,7 +28,7 @@ use self::samples::Samples;
 
 #[derive(clap::Args)]
 pub struct Bench {
-    /// Rows of the table [default: all], or with `--against` the beginnings of cases' names
+    /// Rows of the table [default: all but those that end in `-full`], or with `--against` the beginnings of cases' names
     #[arg(value_name = "ROW")]
     rows: Vec<String>,
     /// Instead of the table, time real servers and each command in turn with this older binary
@@ -110,7 +111,7 @@ impl Bench {
     }
 
     fn wants(&self, row: &str) -> bool {
-        self.rows.is_empty() || self.rows.iter().any(|name| name == row)
+        self.rows.is_empty() && !row.ends_with("-full") || self.rows.iter().any(|name| name == row)
     }
 }
 

@@ -124,6 +124,20 @@ pub const ROWS: &[Row] = rows! {
         "tor-3900-memory" "3,900 Tors: memory" "GiB" AtMost(28.0),
         "tor-3900-wall" "3,900 Tors: wall time on 16 workers" "s" AtMost(400.0),
     }
+    "parked-tor" super::small_machine::third_of_tor {
+        "parked-tor-14" "a third of Tor, 4 workers, 14 GiB in proportion: CPU" "x with room" AtMost(1.25),
+        "parked-tor-14-busy" "the same: busy cores" "of 4" AtLeast(3.3),
+        "parked-tor-12" "the same in 12 GiB: CPU" "x with room",
+        "parked-tor-12-busy" "the same: busy cores" "of 4",
+        "parked-tor-seed" "one more seed of a fork at 150 s, in 14 GiB: CPU" "x a whole run" AtMost(0.3),
+    }
+    "parked-tor-full" super::small_machine::full_tor {
+        "parked-tor-full-14" "the full Tor, 4 workers, 14 GiB: CPU" "x with room" AtMost(1.25),
+        "parked-tor-full-14-busy" "the same: busy cores" "of 4" AtLeast(3.3),
+        "parked-tor-full-12" "the same in 12 GiB: CPU" "x with room",
+        "parked-tor-full-12-busy" "the same: busy cores" "of 4",
+        "parked-tor-full-seed" "one more seed of a fork at 150 s, in 14 GiB: CPU" "x a whole run" AtMost(0.3),
+    }
     "examples" examples {
         "tor" "the Tor example: CPU" "s",
         "go-example" "the Go example: CPU" "s",

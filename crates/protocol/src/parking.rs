@@ -185,9 +185,8 @@ impl Slot {
 pub struct ParkedPage {
     /// The address, with the state and the protection in its low bits.
     word: u64,
-    /// Once the page has come back, `unit` is the [`Board::now_ms`] of that moment.
     pub slot: Slot,
-    /// The XXH3 hash of its bytes.
+    /// The XXH3 hash of its bytes. Once the page has come back, it is the [`Board::now_ms`] of that moment.
     pub hash: u64,
 }
 

@@ -107,14 +107,11 @@ impl ParkedPages {
             return None;
         }
         self.report.lock().restored_pages += pages.len() as u64;
-        let away = Away {
-            key: Key(0),
-            is_in_store: false,
-            since_ms: self.now_ms(),
-            habit: Habit::default(),
-        };
+        let (since_ms, habit) = (self.now_ms(), Habit::default());
+        let away =
+            |page: &ParkedPage| Away { key: Key(page.hash), is_in_store: false, since_ms, habit };
         let mut history = History::new(self.store.clone());
-        history.away = vec![away; pages.len()];
+        history.away = pages.iter().map(away).collect();
         Some(ListHeader {
             number: self.lists.lock().add(holders(&self.shared), history),
             length: pages.len() as u32,

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidelock_protocol::parking::{ParkedPage, State};
+use tidelock_protocol::parking::{ParkedPage, Slot, State};
 
 use super::store::{Key, PageStore};
 
@@ -28,7 +28,7 @@ pub struct Habit {
 #[derive(Clone, Copy)]
 pub struct Away {
     pub key: Key,
-    /// Otherwise the page is in the snapshot, and `key` means nothing.
+    /// Otherwise the page is in the snapshot, and this holds no reference.
     pub is_in_store: bool,
     pub since_ms: u32,
     pub habit: Habit,
@@ -67,14 +67,24 @@ pub struct History {
     pub back: Vec<Back>,
 }
 
-/// What has become of a list's pages since the last visit.
+/// The pages that have left a list since the last visit.
 pub struct News {
-    /// The entries that are still parked.
-    pub parked: Vec<ParkedPage>,
-    /// How many of the others keep coming back.
+    /// How many of them keep coming back.
     pub restless_pages: u64,
-    /// The store keeps the others while this lives, so one that leaves again unchanged isn't written again.
-    _gone: History,
+    /// Their addresses and slots, in order. The slots stay valid while `gone` lives, which has an entry for each.
+    returned: Vec<(u64, Slot)>,
+    gone: History,
+}
+
+impl News {
+    /// Returns the slot that still holds the page at `address`, if that has come back and has the same `key` as before.
+    /// The entry that it had goes to the caller, with its reference.
+    pub fn take_unchanged(&mut self, address: u64, key: Key) -> Option<(Away, Slot)> {
+        let index = self.returned.binary_search_by_key(&address, |&(address, _)| address).ok()?;
+        let away = Some(self.gone.away[index]).filter(|away| away.key == key)?;
+        self.gone.away[index].is_in_store = false;
+        Some((away, self.returned[index].1))
+    }
 }
 
 impl History {
@@ -86,10 +96,10 @@ impl History {
         self.away.iter().filter(|away| away.is_in_store).map(|away| away.key)
     }
 
-    /// Learns from the list as a process now has it.
-    pub fn catch_up(&mut self, list: &[ParkedPage]) -> News {
+    /// Learns from the list as a process now has it. Returns the entries that are still parked, and news of the others.
+    pub fn catch_up(&mut self, list: &[ParkedPage]) -> (Vec<ParkedPage>, News) {
         let (mut shown, mut parked) = (list.iter(), Vec::new());
-        let mut gone = Self::new(self.store.clone());
+        let (mut gone, mut returned) = (Self::new(self.store.clone()), Vec::new());
         let known = self.back.len();
         self.away.retain(|away| {
             let page = *shown.next().expect("the list has an entry for each");
@@ -100,18 +110,19 @@ impl History {
                 }
                 State::CameBack => self.back.push(Back {
                     address: page.address(),
-                    since_ms: page.slot.unit,
-                    habit: away.habit.after_stay(page.slot.unit.wrapping_sub(away.since_ms)),
+                    since_ms: page.hash as u32,
+                    habit: away.habit.after_stay((page.hash as u32).wrapping_sub(away.since_ms)),
                 }),
                 State::Dropped => {}
             }
             gone.away.push(*away);
+            returned.push((page.address(), page.slot));
             false
         });
         let restless =
             self.back[known..].iter().filter(|back| back.habit.returns > RESTLESS_RETURNS).count();
         self.back.sort_by_key(|back| back.address);
-        News { parked, restless_pages: restless as u64, _gone: gone }
+        (parked, News { restless_pages: restless as u64, returned, gone })
     }
 
     pub fn of(&self, address: u64) -> Option<Back> {

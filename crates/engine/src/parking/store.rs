@@ -128,7 +128,8 @@ impl PageStore {
         self.add_as(xxh3_128(page), page)
     }
 
-    fn add_as(&self, hash: u128, page: &Page) -> io::Result<Option<(Key, Slot)>> {
+    /// The same, for a caller that has its 128-bit `hash`.
+    pub fn add_as(&self, hash: u128, page: &Page) -> io::Result<Option<(Key, Slot)>> {
         let (key, more_hash) = (Key(hash as u64), (hash >> 64) as u32);
         let mut shard = self.shard(key);
         let entry = match shard.entry(key) {

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 
 use tidelock_protocol::layout::{PAGE_BYTES, PLACES};
 use tidelock_protocol::parking::{BATCH_PAGES, ListHeader, MAX_PAGES, Names, ParkedPage, State};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::ParkedPages;
 use super::desk::{Desk, holders};
 use super::history::{Away, Habit, History, News};
 use super::resident::{self, Resident, ResidentPage};
+use super::{Key, ParkedPages};
 use crate::{Error, cannot};
 
 /// Every process of a host mirrors the heap's runs, however many real mappings it has of its own.
@@ -64,8 +65,8 @@ impl ParkedPages {
             .ok_or_else(|| {
                 Error::Guest("a wild write has damaged a list of parked pages".into())
             })?;
-        let news = history.catch_up(&papers.list[..header.length as usize]);
-        let News { parked, restless_pages, .. } = &news;
+        let (parked, mut news) = history.catch_up(&papers.list[..header.length as usize]);
+        let parked = &parked[..];
 
         // A machine that hides these files gets no page parked, and the run then says what it needed.
         let Resident { mut pages, mappings } = match is_heap {
@@ -98,7 +99,8 @@ impl ParkedPages {
         };
         let pages = within_mappings(&pages, parked, spare_mappings(parked) / 2);
 
-        let Some(list) = self.store_pages(desk, pid, &pages, parked, &mut history)? else {
+        let Some(list) = self.store_pages(desk, pid, &pages, parked, &mut history, &mut news)?
+        else {
             return Ok(None);
         };
         let number = self.lists.lock().add(holders, history);
@@ -120,7 +122,7 @@ impl ParkedPages {
             names,
             list: number,
             parked_pages,
-            restless_pages: *restless_pages,
+            restless_pages: news.restless_pages,
             mappings: other_mappings + mappings_of(&list),
         }))
     }
@@ -156,6 +158,7 @@ impl ParkedPages {
         pages: &[ResidentPage],
         parked: &[ParkedPage],
         history: &mut History,
+        news: &mut News,
     ) -> Result<Option<Vec<ParkedPage>>, Error> {
         let (mut list, since_ms) = (parked.to_vec(), self.now_ms());
         for batch in pages.chunks(BATCH_PAGES) {
@@ -166,11 +169,21 @@ impl ParkedPages {
                 return Ok(None);
             }
             for (page, copy) in batch.iter().zip(&desk.papers().copies) {
-                let stored = self.store.add(copy).map_err(cannot("park pages on the disk"))?;
-                let Some((key, slot)) = stored else { continue };
-                let habit = history.of(page.address).map_or(Habit::default(), |back| back.habit);
-                history.away.push(Away { key, is_in_store: true, since_ms, habit });
-                let ResidentPage { address, protection } = *page;
+                let (ResidentPage { address, protection }, hash) = (*page, xxh3_128(copy));
+                let key = Key(hash as u64);
+                let (is_in_store, slot) = match news.take_unchanged(address, key) {
+                    Some((away, slot)) => (away.is_in_store, slot),
+                    None => {
+                        let added = self.store.add_as(hash, copy);
+                        let Some((_, slot)) = added.map_err(cannot("park pages on the disk"))?
+                        else {
+                            continue;
+                        };
+                        (true, slot)
+                    }
+                };
+                let habit = history.of(address).map_or(Habit::default(), |back| back.habit);
+                history.away.push(Away { key, is_in_store, since_ms, habit });
                 list.push(ParkedPage::new(address, State::Leaving, protection, slot, key.0));
             }
         }

@@ -158,7 +158,7 @@ pub fn bring_back(run: Run) -> Result<usize, Errno> {
         read(page, &mut bytes);
         // SAFETY: the page is writable, and gets the bytes that all its users believe it to have.
         unsafe { (page.address() as *mut Page).copy_from_nonoverlapping(&bytes, 1) };
-        page.slot.unit = now_ms;
+        page.hash = now_ms.into();
         entry.set(page.with_state(State::CameBack));
     }
     Ok(linux::must(Sysno::mprotect, restore_protections(run, READ_WRITE)))

@@ -65,6 +65,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Snapshots](snapshots.md): beginning a run in its middle.
 - [Parking pages](parking.md): fitting a run into less memory than its programs take.
 - [Keeping equal pages once](equal-pages.md): merging the equal memory of thousands of hosts, and giving free pages back.
+- [Sweeping a large network on a small machine](parking-between-turns.md): workers that park pages, snapshots that are restored as parked pages, and a dictionary that was not taken.
 - [A large Tor network](large-tor.md): thousands of real relays and clients, and what took their memory.
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.

@@ -3,6 +3,8 @@
 **The problem.** A real Tor relay or Python peer takes 11 to 20 MiB, most of which it wrote while starting and never reads again. A run that came near
 `memory_budget` or the machine's limit could only give up. Sixteen nodes that each compute one table of 128 MiB didn't fit in 1 GiB.
 
+[A later entry](parking-between-turns.md) has the workers make the visits, with no hold.
+
 ## How a page is taken away
 
 The costs are those of an earlier prototype.

@@ -165,6 +165,11 @@ impl Bench {
         let (bench, example) = (Self::default(), root().join("examples").join(name));
         execute(Command::new("cp").arg("-R").arg(example.join(".")).arg(bench.path(""))).expect(0);
         if bench.path("build").exists() {
+            // Copies of a crate leave their binaries at one path.
+            let turn = fs::File::open(&example).expect("it was copied");
+            if example.join("Cargo.toml").exists() {
+                turn.lock().expect("a folder can be locked");
+            }
             let mut build = Command::new(bench.path("build"));
             build
                 .env("CARGO_TARGET_DIR", root().join("target/examples"))

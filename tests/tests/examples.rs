@@ -3,7 +3,7 @@
 //! It must pass when it is counted too, and under chaos, each with one digest. Without chaos, the
 //! measurements in its `calm.yaml` must hold as well.
 
-use libtest_mimic::{Arguments, Failed, Trial};
+use libtest_mimic::{Arguments, Trial};
 use tidelock_tests::{Bench, counted, examples};
 
 /// The most traps and faults that a calm run may take, which is twice the usual count or more.
@@ -18,19 +18,34 @@ const MAX_SIGNALS: &[(&str, [u64; 2])] = &[
 ];
 
 fn main() {
-    let trials =
-        examples().into_iter().map(|name| Trial::test(name.clone(), move || passes(&name)));
-    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+    let parts: [(&str, fn(&str)); 3] = [("chaotic", chaotic), ("calm", calm), ("counted", count)];
+    let mut trials = Vec::new();
+    for example in examples() {
+        for (part, check) in parts {
+            let example = example.clone();
+            trials.push(Trial::test(format!("{example}::{part}"), move || {
+                check(&example);
+                Ok(())
+            }));
+        }
+    }
+    libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }
 
-fn passes(example: &str) -> Result<(), Failed> {
+fn chaotic(example: &str) {
     let bench = Bench::with_example(example);
     bench.tidelock("run scenario.yaml --chaos --out chaotic").expect(0);
     bench.tidelock("replay chaotic --workers 3 --disturb").expect(0);
+}
 
-    let scenario = std::fs::read_to_string(bench.path("scenario.yaml"))?
-        + &std::fs::read_to_string(bench.path("calm.yaml")).unwrap_or_default();
-    bench.write("scenario.yaml", &scenario);
+fn calm_scenario(bench: &Bench) -> String {
+    std::fs::read_to_string(bench.path("scenario.yaml")).expect("each example has one")
+        + &std::fs::read_to_string(bench.path("calm.yaml")).unwrap_or_default()
+}
+
+fn calm(example: &str) {
+    let bench = Bench::with_example(example);
+    bench.write("scenario.yaml", calm_scenario(&bench));
     bench.tidelock("run scenario.yaml --workers 1 --out first").expect(0);
     let bounds = MAX_SIGNALS.iter().find(|(names, _)| names.split(' ').any(|name| name == example));
     if let Some(&(_, bounds)) = bounds {
@@ -44,8 +59,10 @@ fn passes(example: &str) -> Result<(), Failed> {
     bench.tidelock("replay first --workers 8").expect(0);
     bench.tidelock("replay first --workers 1 --pack").expect(0);
     bench.tidelock("replay first --workers 8 --no-fast-path --strict-lockstep").expect(0);
+}
 
-    bench.run(&counted(&scenario), "counted", "--workers 8").expect(0);
+fn count(example: &str) {
+    let bench = Bench::with_example(example);
+    bench.run(&counted(&calm_scenario(&bench)), "counted", "--workers 8").expect(0);
     bench.tidelock("replay counted --workers 3 --no-cpuid-faulting --pack").expect(0);
-    Ok(())
 }

@@ -76,7 +76,14 @@ fn keepers_are_upgraded_and_replaced_one_at_a_time_while_a_sweep_goes_on() {
     fleet.start_with(Worker(0), |command| command.args(["--jobs=1", "--allow-checkers"]));
     let log = fleet.bench.path(".tidelock-sweep.log");
     let sweep = Process::start_group(binary("tidelock"), &log, |command| {
-        command.args(["sweep", "tiny/scenario.yaml", "--seeds=1..20000", "--store=store", "--fleet", OWNER]);
+        command.args([
+            "sweep",
+            "tiny/scenario.yaml",
+            "--seeds=1..20000",
+            "--store=store",
+            "--fleet",
+            OWNER,
+        ]);
         command.env("XDG_CACHE_HOME", fleet.bench.path(Bench::CACHE));
         command
             .env("XDG_STATE_HOME", fleet.bench.path(".tidelock-state"))
@@ -101,7 +108,11 @@ fn keepers_are_upgraded_and_replaced_one_at_a_time_while_a_sweep_goes_on() {
     upgrade(&mut fleet, 1).expect(0);
     let results = goes_on(&fleet);
     sweep.check().unwrap();
-    compare_with_plain_runs(&fleet.bench, "tiny/scenario.yaml", &results.into_iter().rev().take(2).collect());
+    compare_with_plain_runs(
+        &fleet.bench,
+        "tiny/scenario.yaml",
+        &results.into_iter().rev().take(2).collect(),
+    );
     drop(sweep);
     fleet.kill(Worker(0));
     fleet.wait_until_whole();

@@ -67,6 +67,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Keeping equal pages once](equal-pages.md): merging the equal memory of thousands of hosts, and giving free pages back.
 - [Sweeping a large network on a small machine](parking-between-turns.md): workers that park pages, snapshots that are restored as parked pages, and a dictionary that was not taken.
 - [A large Tor network](large-tor.md): thousands of real relays and clients, and what took their memory.
+- [Thousands of real programs](many-programs.md): locks of Linux, starting hosts, and Tor, Go, Node.js and Python beside Shadow.
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.

@@ -14,18 +14,28 @@ No round may be skipped and no price changed, so every digest stays. That is als
 | Equal polls are encoded in bulk | Once the model has learnt a call, its record is two bytes. Those are appended in one go, up to the end of the chunk |
 | The test for idleness compares, and doesn't hash | A hash of 512 bytes of stack in each round became a comparison of registers, and then of the one word that differed last time |
 | A metered thread keeps the clock's fast path | It only has to begin a new slice, as after any call |
+| A metered call passes the gate once | Its jump to the shim used to leave the cache, fail to find a translation, return to the guest and enter again |
 
 ## Figures
 
 CPU time as a share of `2d8b375`'s, for 0.8 simulated seconds of `bench/counting_relay.*`. All builds of a row shared one core at once, on a machine whose load was over 100. The new shims were optimised but not
 guided by a profile, which the old one was. Without any of these changes such a shim takes about 1.5.
 
-| | only the comparison | and the remembered result, or the clock's path | and in bulk |
-|---|---|---|---|
-| C, `epoll_wait` | 1.07 | 0.50 | 0.37 |
-| C, `recv` | 1.07 | 0.43 | 0.36 |
-| C, `poll` | 1.10 | 0.45 | 0.34 |
-| C, the clock | 0.98 | 0.75 | |
+| | only the comparison | and the remembered result, or the clock's path | and in bulk | and one pass through the gate |
+|---|---|---|---|---|
+| C, `epoll_wait` | 1.07 | 0.50 | 0.37, 0.40 | **0.31** |
+| C, `recv` | 1.07 | 0.43 | 0.36 | |
+| C, `poll` | 1.10 | 0.45 | 0.34 | |
+| C, the clock | 0.98 | 0.75, 0.56 | | **0.43** |
+| Go, polls | | | 0.50, 0.49 | **0.42** |
+| Go, the clock | | 0.64, 0.63 | | **0.51** |
+| Python, polls | | | 0.89, 0.78 | **0.69** |
+| Python, the clock | | 1.13, 1.08 | | **0.48**, with [its host measured alone](work-limit.md#measuring-a-host-alone) in place of a restart |
+
+Where a cell has two figures, the second is from the round that gave the last column.
+
+**The roofline** is the gate, which took about 12 ns of a call there, where a poll took 150 to 230 and a read of the clock 115. Real time is 100 and 40. A thread that is over 320 ms into its half second is metered,
+which about doubles a call. Python's own code is a third of its time, and each of its reads of the clock ends the series of polls and the test for idleness.
 
 ## What failed
 

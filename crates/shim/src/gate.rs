@@ -191,7 +191,7 @@ global_asm!(
     "    ENTRY {on_computation}",
     computation_entry = const COMPUTATION_ENTRY - SYSCALL_ENTRY,
     on_computation = sym crate::trap::on_computation,
-    on_cache_exit = sym crate::counted::on_exit,
+    on_cache_exit = sym crate::meter::on_cache_exit,
     resume_counted = sym crate::counted::resume,
     place = sym crate::place::shim_place,
     is_translated = const offset_of!(crate::process::Process, is_translated),

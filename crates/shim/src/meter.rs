@@ -11,11 +11,12 @@ use core::sync::atomic::Ordering::Relaxed;
 use tidelock_kernel::Trap;
 use tidelock_protocol::Span;
 use tidelock_protocol::counted::{MAX_WORK_A_NANOSECOND, SUSPICIOUS_WORK, Slice};
+use tidelock_protocol::layout::SYSCALL_ENTRY;
 
 use crate::process::this;
 use crate::stepper::{self, Stepper, TRAP_FLAG};
 use crate::trap::{self, SignalContext};
-use crate::{counted, disturb, doorbell, guard, host, missed_ticks, watchdog};
+use crate::{counted, disturb, doorbell, generated, guard, host, missed_ticks, watchdog};
 
 pub const SLICE: Slice = Slice::of(1 << 18);
 
@@ -118,6 +119,18 @@ fn go_on_by(next: extern "C" fn(), context: &SignalContext) {
         trap::go_in(context, next)
     }
     end();
+}
+
+/// The gate calls this when the cache has been left. A metered guest that is on its way to a call is served at once,
+/// which spares it a search for a translation of the shim, and a second pass through the gate.
+pub extern "C" fn on_cache_exit() {
+    counted::on_exit();
+    let registers = counted::registers();
+    if registers.rip == SYSCALL_ENTRY && is_on() && counted::is_translating() {
+        generated::leave(&registers);
+        counted::set_registers(counted::after_syscall(registers, registers.rcx));
+        host::on_syscall();
+    }
 }
 
 /// The slice of the guest in the frame is over.

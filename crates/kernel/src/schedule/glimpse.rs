@@ -16,15 +16,22 @@ pub struct Glimpse {
     frames: [u64; FRAME_WORDS],
     /// The word of the frames that differed last time. A counter there spares reading the rest.
     witness: Option<usize>,
-    scratch: [u64; FRAME_WORDS],
+    /// Most glimpses are dropped before their frames are ever compared.
+    scratch: Option<Box<[u64; FRAME_WORDS]>>,
 }
 
 impl Glimpse {
     #[cold]
     pub fn take(registers: &Registers, hash: u64, user: &UserMemory) -> Box<Self> {
-        let mut frames = [0; FRAME_WORDS];
-        read_frames(registers, user, &mut frames);
-        Box::new(Self { registers: *registers, hash, frames, witness: None, scratch: [0; _] })
+        let mut glimpse = Box::new(Self {
+            registers: *registers,
+            hash,
+            frames: [0; _],
+            witness: None,
+            scratch: None,
+        });
+        read_frames(registers, user, &mut glimpse.frames);
+        glimpse
     }
 
     /// Whether the thread would show the same now.
@@ -54,8 +61,9 @@ impl Glimpse {
     }
 
     fn has_frames(&mut self, user: &UserMemory) -> bool {
-        let is_readable = read_frames(&self.registers, user, &mut self.scratch);
-        let pairs = || self.frames.iter().zip(&self.scratch);
+        let scratch = &mut **self.scratch.get_or_insert_with(|| Box::new([0; _]));
+        let is_readable = read_frames(&self.registers, user, scratch);
+        let pairs = || self.frames.iter().zip(&*scratch);
         let is_equal = pairs().fold(0, |any, (old, new)| any | old ^ new) == 0;
         self.witness = match is_readable && !is_equal {
             true => pairs().position(|(old, new)| old != new),

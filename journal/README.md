@@ -69,6 +69,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A large Tor network](large-tor.md): thousands of real relays and clients, and what took their memory.
 - [Thousands of real programs](many-programs.md): locks of Linux, starting hosts, and Tor, Go, Node.js and Python beside Shadow.
 - [Packing](packing.md): many hosts in one real process.
+- [A replay confirms itself](packed-replays.md): packs with no second run.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
 - [The hot path inside a host](hot-path.md): small cuts to calls, packets and text, and what is left.

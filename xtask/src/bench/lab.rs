@@ -225,7 +225,7 @@ pub fn on_one_core() -> Result<Command> {
 }
 
 /// Programs and scenarios check their own answers, so only a success counts.
-fn time(command: &mut Command) -> Result<f64> {
+pub fn time(command: &mut Command) -> Result<f64> {
     let start = Instant::now();
     let output = command.output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);

@@ -14,6 +14,7 @@ mod rows;
 mod samples;
 mod scenarios;
 mod small_machine;
+mod spins;
 
 use std::fs::File;
 use std::path::PathBuf;

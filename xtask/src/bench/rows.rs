@@ -78,6 +78,23 @@ pub const ROWS: &[Row] = rows! {
         "32-cores" "Driftnet on 32 cores: speed" "x one worker" AtLeast(16.0),
     }
     "spinner" spinner { "spinner" "Driftnet with a native spinner: wall time" "x without" AtMost(1.1), }
+    "relays" super::spins::relays {
+        "c-polls" "a relay in Driftnet that counts its polls, in C: CPU a simulated second" "s" AtMost(1.0),
+        "c-clock" "one that reads the clock, in C" "s" AtMost(1.0),
+        "go-polls" "one that polls, in Go" "s" AtMost(1.0),
+        "go-clock" "one that reads the clock, in Go" "s" AtMost(1.0),
+        "python-polls" "one that polls, in Python" "s",
+        "python-clock" "one that reads the clock, in Python" "s",
+    }
+    "work-limit" super::spins::work_limit {
+        "tor-keys" "twelve Tors make their keys: CPU" "x `execution: native`" AtMost(1.2),
+        "python-spinner" "a spinner in Python, until it is counted: CPU" "s",
+    }
+    "replays" super::spins::replays {
+        "replay-driftnet" "a replay of Driftnet: CPU" "x `--no-pack`" AtMost(0.75),
+        "replay-5ms" "a replay with every latency at 5 ms: CPU" "x `--no-pack`" AtMost(0.57),
+        "replay-regions" "a replay of 12 regions: CPU" "x `--no-pack`" AtMost(0.4),
+    }
     "calls" calls {
         "glibc" "recv giving EAGAIN, glibc" "x native" AtMost(1.0),
         "musl" "recv giving EAGAIN, musl" "x native" AtMost(1.0),

@@ -37,6 +37,10 @@ impl Steady {
         stop_at(&self.text, Duration::from_secs(self.from_s))
     }
 
+    pub fn unmarked(&self) -> String {
+        stop_at(&self.text, Duration::from_secs(self.until_s))
+    }
+
     /// With the [`marks`], each a little early so that the run is still going at the second.
     pub fn whole(&self) -> String {
         let marked = with_marks(&self.text, &[self.from_s * 1000 - 200, self.until_s * 1000 - 200]);

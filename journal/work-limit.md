@@ -43,6 +43,21 @@ That is the price, and nothing that I found lowers it. The free time is the limi
   was too long for its run. So a step that follows three reads of the clock from one frame keeps the old limit, and the old suspicion.
 - A higher limit only for a process's start, or only for a process with one thread, was weighed and not built. The first misses keys that are made later, and the second every program in Go or Java.
 
+## Measuring a host alone
+
+A stretch that comes near the limit lacks only one number: the work of its first 320 ms.
+
+| option | cost, besides the host's own past | |
+|---|---|---|
+| begin the run again | all hosts' past, and the stretch so far | the host is metered from then on, even if it is never counted |
+| replace the host by a metered copy | the stretch so far | not built: the copy must take over a mailbox, spilled files and parked pages, and drop what was already sent |
+| **ask a copy for that number** | the first 320 ms, metered | the host itself goes on |
+
+The two runs must agree on a place. A tick falls on no instruction that the copy could find, but the next move of the host's clock is the same in both. So the host notes its count at that time,
+and the copy runs until then. A loop with no call has no such place: comparing registers at each pass would be far too slow, and ambiguous. It still has the run begin again.
+
+Keeping packets costs a copy of each host's first few, 16 MiB in all. A Tor relay makes its keys before it has had any.
+
 ## No second search
 
 | option | |

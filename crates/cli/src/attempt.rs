@@ -18,6 +18,7 @@ use tidelock_trace::{Counted, Durability, Failure, Outcome, Verdict};
 use crate::attendant;
 use crate::error::{Error, Exit, Result};
 use crate::output::note;
+use crate::run_progress::RunProgress;
 
 /// Of failures, spinners and other notes, this many of each are shown.
 const LISTED: usize = 10;
@@ -144,25 +145,23 @@ pub fn watched<T>(
     end: Instant,
     work: impl FnOnce(&mut dyn FnMut(Instant) -> ControlFlow<()>) -> tidelock_runner::Result<T>,
 ) -> Result<T> {
-    let is_interrupted = interruption()?;
-    let (heeding, started) = (attendant::heed(), std::time::Instant::now());
+    watched_with(&RunProgress::towards(end), work)
+}
+
+/// The same, with a `progress` that the work may tell more.
+pub fn watched_with<T>(
+    progress: &RunProgress,
+    work: impl FnOnce(&mut dyn FnMut(Instant) -> ControlFlow<()>) -> tidelock_runner::Result<T>,
+) -> Result<T> {
+    let (is_interrupted, heeding) = (interruption()?, attendant::heed());
     let finished = work(&mut |now| {
-        heeding.show(describe_progress(now, end, started.elapsed()));
+        heeding.report(progress.report(now));
         match is_interrupted.load(Ordering::Relaxed) {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         }
     });
     Ok(finished?)
-}
-
-fn describe_progress(now: Instant, end: Instant, wall: Duration) -> String {
-    let [now, end] = [now, end].map(|time| Duration::from_nanos(time.as_nanos()).as_secs_f64());
-    let (mut text, speed) = (format!("simulated {now:.1} of {end:.1} s"), now / wall.as_secs_f64());
-    if speed >= 0.005 && now < end {
-        text += &format!(", {speed:.2}x real time, {:.0} s left", (end - now) / speed);
-    }
-    text
 }
 
 /// Tells stderr what happened, and returns the exit status for it.

@@ -21,17 +21,34 @@ const GRACE: Duration = Duration::from_millis(700);
 /// A command that is quicker than this shows no progress.
 pub const QUIET_TIME: Duration = Duration::from_secs(2);
 const TERMINAL_PERIOD: Duration = Duration::from_millis(200);
-/// In a log each line comes a quarter of the time so far after the last, within these bounds.
+/// In a log each line comes a quarter of the time so far after the last, within these bounds, if it has news.
 const LOG_PERIODS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
 static HEEDING: AtomicUsize = AtomicUsize::new(0);
 static IS_KEEPING: AtomicBool = AtomicBool::new(false);
 static IS_DISMISSED: AtomicBool = AtomicBool::new(false);
-static STATUS: Mutex<Status> = Mutex::new(Status { text: None, is_drawn: false, may_draw: true });
+static STATUS: Mutex<Status> = Mutex::new(Status {
+    started: None,
+    report: None,
+    logged: None,
+    is_drawn: false,
+    may_draw: true,
+});
+
+/// What some work says of itself.
+#[derive(Clone, Default)]
+pub struct Report {
+    pub state: String,
+    /// It changes with real time alone, so it is no reason for another line in a log.
+    pub estimate: Option<String>,
+    pub detail: Option<String>,
+}
 
 struct Status {
-    /// What the work has said of itself.
-    text: Option<String>,
+    started: Option<Instant>,
+    report: Option<Report>,
+    /// The state and the detail of the last line in a log.
+    logged: Option<(String, Option<String>)>,
     /// Whether the terminal's current line is the attendant's.
     is_drawn: bool,
     may_draw: bool,
@@ -47,15 +64,35 @@ pub fn heed() -> Heeding {
 
 impl Heeding {
     pub fn show(&self, text: String) {
-        status().text = Some(text);
+        self.report(Report { state: text, ..Report::default() });
+    }
+
+    pub fn report(&self, report: Report) {
+        status().report = Some(report);
     }
 }
 
 impl Drop for Heeding {
     fn drop(&mut self) {
-        status().text = None;
+        status().report = None;
         HEEDING.fetch_sub(1, Relaxed);
     }
+}
+
+/// Writes a line of progress that stays, unless the command has been too quick for any.
+pub fn announce(text: &str) {
+    let mut status = status();
+    if let Some(elapsed) = status.started.map(|started| started.elapsed())
+        && elapsed >= QUIET_TIME
+    {
+        status.erase();
+        status.logged = None;
+        io::stderr().write_all(format!("{}{text}\n", prefix(elapsed)).as_bytes()).ok();
+    }
+}
+
+fn prefix(elapsed: Duration) -> String {
+    format!("progress: [{} s] ", elapsed.as_secs())
 }
 
 /// While this is set, an interruption lets the work store what it has. Only a second one ends the process.
@@ -96,6 +133,7 @@ pub fn leave_terminal() {
 
 fn attend(activity: &str, is_interrupted: &AtomicBool) {
     let (started, is_terminal, mut due) = (Instant::now(), io::stderr().is_terminal(), QUIET_TIME);
+    status().started = Some(started);
     while !is_interrupted.load(Relaxed) {
         if IS_DISMISSED.load(Relaxed) {
             return;
@@ -128,13 +166,20 @@ fn wait_while_keeping(is_interrupted: &AtomicBool) {
 
 impl Status {
     fn draw(&mut self, activity: &str, elapsed: Duration, is_terminal: bool) {
-        let text = self.text.as_deref().unwrap_or(activity);
-        let mut line = format!("progress: [{} s] {text}", elapsed.as_secs());
+        let Report { mut state, estimate, detail } =
+            self.report.clone().unwrap_or(Report { state: activity.into(), ..Report::default() });
         if let (read, ahead @ 1..) = tidelock_trace::bytes_read_and_ahead() {
-            line += &format!(", read {} of {} kB of trace", read / 1000, (read + ahead) / 1000);
+            state += &format!(", read {} of {} kB of trace", read / 1000, (read + ahead) / 1000);
         }
+        let mut line = prefix(elapsed) + &state;
+        line.extend(estimate.map(|estimate| format!(", {estimate}")));
+        line.extend(detail.as_ref().map(|detail| format!("; {detail}")));
         if !is_terminal {
-            io::stderr().write_all((line + "\n").as_bytes()).ok();
+            let news = Some((state, detail));
+            if self.logged != news {
+                io::stderr().write_all((line + "\n").as_bytes()).ok();
+                self.logged = news;
+            }
         } else if self.may_draw {
             // A line that had wrapped could not be erased.
             io::stderr().write_all(format!("\r\x1b[?7l{line}\x1b[K\x1b[?7h").as_bytes()).ok();

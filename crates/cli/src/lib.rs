@@ -18,6 +18,7 @@ mod profile;
 mod progress;
 mod provenance;
 mod python;
+mod run_progress;
 mod shrinking;
 mod sweeping;
 mod terminal;

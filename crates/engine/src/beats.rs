@@ -10,7 +10,7 @@ use rustix::process::{Signal, kill_process};
 use tidelock_protocol::mailbox::Doorbell;
 
 use crate::shared_memory::SharedMemory;
-use crate::{guests, traps};
+use crate::{guests, sampling, traps};
 
 /// A timed step that isn't suspected has had under 24 ms up to its last look at the clock, and two periods after it.
 /// No processor reaches its limit in under 71 ms. That leaves 23 ms for Linux to give the waiter its core.
@@ -75,10 +75,17 @@ impl Metronome {
                 self.next_beat = self.now + PERIOD;
                 holder().inspect(|holder| holder.give_beat(shared));
             }
-            let ringer = shared.wait_until(doorbell, self.next_beat);
-            self.now = traps::wall_clock();
+            let sample_at =
+                Some(shared.sampler.due()).filter(|&due| self.now < due && due < self.next_beat);
+            let ringer = shared.wait_until(doorbell, sample_at.unwrap_or(self.next_beat));
+            let before = std::mem::replace(&mut self.now, traps::wall_clock());
             if let Some(ringer) = ringer {
                 return ringer;
+            }
+            if (before..=self.now).contains(&shared.sampler.due())
+                && let Some(holder) = holder()
+            {
+                sampling::take(shared, holder.mailbox);
             }
         }
     }

@@ -16,6 +16,7 @@ mod guests;
 mod inbound;
 mod interruption;
 pub mod machine;
+mod measuring;
 pub mod memory;
 mod merging;
 mod meter;
@@ -27,6 +28,7 @@ mod placement;
 mod requests;
 mod router;
 mod run_state;
+mod sampling;
 mod scheduler;
 mod shared_memory;
 mod shell;
@@ -67,6 +69,7 @@ pub use crate::parking::ParkingReport;
 use crate::placement::Placement;
 pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
 use crate::run_state::{Findings, RunState};
+pub use crate::sampling::Sample;
 pub use crate::scheduler::stop_delay;
 use crate::shared_memory::{MailboxKey, SharedMemory};
 pub use crate::shell::Shell;
@@ -157,6 +160,8 @@ pub struct Observers<'a> {
     /// Is given the packets that reach each host, in order, framed as in a mailbox.
     pub tap: Option<&'a Sink<'a>>,
     pub echo: Option<&'a Echo<'a>>,
+    /// Is told now and then which hosts have the turn.
+    pub on_sample: Option<&'a (dyn Fn(Sample) + Sync)>,
     pub shell: Option<Shell<'a>>,
     pub excerpt: Option<Excerpt<'a>>,
     /// Is called when the sink has had all records, while Linux is busy ending the guests.
@@ -178,6 +183,8 @@ pub struct Summary {
     pub better_packed: Option<PackLimits>,
     /// With [many hosts](MANY_HOSTS): the kinds that have met an obstacle to packing.
     pub unpackable: Option<BTreeSet<HostKind>>,
+    /// The hosts of which a copy was run to measure their work, and the start of that period.
+    pub measured: Vec<(HostId, Instant)>,
     pub guests_cpu: Duration,
     /// The part of that before their first turns and after their last, in a profiled run.
     pub life_cycle_cpu: Duration,
@@ -360,6 +367,9 @@ fn attempt(
                 state.abort(Change::Pack(limits).into());
             }
             snapshots.inspect(|snapshots| snapshots.give_sign_of_life());
+            if let Some(on_sample) = observers.on_sample {
+                shared.sampler.collect().into_iter().for_each(on_sample);
+            }
             if watch(state.time()).is_break() {
                 probe = None;
                 match options.keeps_interrupted {
@@ -387,6 +397,14 @@ fn attempt(
     let forking_cpu = Duration::from_nanos(shared.control_block().forking_ns.load(Relaxed));
     let life_cycle_cpu = forking_cpu + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let is_interrupted = state.is_interrupted();
+    let (measured, cut_short) =
+        (state.measurer.measured(), state.measurer.change_if_cut_short(&state));
+    let blame_copy = |error| match (error, cut_short) {
+        (Error::OverBudget(_) | Error::Machine(_) | Error::GuestLost(_), Some(change)) => {
+            change.into()
+        }
+        (error, _) => error,
+    };
     let show_last_output = || {
         for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
             observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
@@ -395,11 +413,13 @@ fn attempt(
     let blame = |error| {
         snapshots.into_iter().fold(error, |error, snapshots| snapshots.blame(error, &shared))
     };
-    let end = state.into_result().map_err(blame).map_err(doubt).inspect_err(|error| {
-        if observers.echo.is_some() && !matches!(error, Error::Abandoned(_)) {
-            show_last_output();
-        }
-    })?;
+    let end = state.into_result().map_err(blame_copy).map_err(blame).map_err(doubt).inspect_err(
+        |error| {
+            if observers.echo.is_some() && !matches!(error, Error::Abandoned(_)) {
+                show_last_output();
+            }
+        },
+    )?;
     is_interrupted.then(show_last_output);
     let better_packed = (weighs_packing && is_dense)
         .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
@@ -429,6 +449,7 @@ fn attempt(
         parking,
         better_packed,
         unpackable,
+        measured,
         guests_cpu,
         life_cycle_cpu,
         inputs_cpu,

@@ -57,6 +57,7 @@ pub fn serve(
             let from = Instant::from_nanos(mailbox.report.question);
             return Err(Change::Meter { host: name.into(), from }.into());
         }
+        TurnReport::NEEDS_WORK_MEASURED => crate::measuring::answer(mailbox, None),
         TurnReport::NEEDS_FIRST_STORES => {
             return Err(Change::WatchFirstStores { host: name.into() }.into());
         }

@@ -16,6 +16,7 @@ use crate::confirmation::{Transcripts, Unwritten};
 use crate::cores::Cores;
 use crate::early_starts::EarlyStarts;
 use crate::inbound::{Due, InboundQueue};
+use crate::measuring::{KeptPackets, Measurer};
 use crate::meter::CpuMeter;
 use crate::packet_log::PacketLog;
 use crate::parker::Parker;
@@ -46,6 +47,7 @@ pub struct RunState<'a> {
     pub pack_cpus: Vec<Mutex<Option<u32>>>,
     pub scheduler: Scheduler,
     pub early_starts: EarlyStarts,
+    pub measurer: Measurer,
     pub spool: Spool,
     /// By worker. Others read a log's packets even after its worker has gone.
     pub logs: Vec<Mutex<PacketLog>>,
@@ -86,6 +88,7 @@ pub struct MailboxAccess {
     pub beats: Beats,
     /// The latest packets of a packed host, which its transcript doesn't have yet.
     pub unwritten: Unwritten,
+    pub kept: KeptPackets,
 }
 
 /// What the workers have learnt of the hosts, besides their records.
@@ -127,6 +130,7 @@ impl<'a> RunState<'a> {
                 is_trimmable: false,
                 beats: Beats::default(),
                 unwritten: Unwritten::default(),
+                kept: KeptPackets::default(),
             }),
             inbound: Mutex::default(),
         };
@@ -147,6 +151,7 @@ impl<'a> RunState<'a> {
             pack_cpus: (0..placement.processes.packs).map(|_| Mutex::default()).collect(),
             scheduler,
             early_starts,
+            measurer: Measurer::new(options),
             spool: Spool::new(world.host_count()),
             logs: (0..workers).map(|_| Mutex::default()).collect(),
             parkers: (0..options.workers).map(|_| Parker::default()).collect(),
@@ -268,12 +273,13 @@ impl<'a> RunState<'a> {
         host: HostId,
         due: &mut Due,
         mailbox: &mut Mailbox,
-        unwritten: &mut Unwritten,
+        (unwritten, kept): (&mut Unwritten, &mut KeptPackets),
     ) -> Instant {
         let mut inbound = self.hosts[host.index()].inbound.lock();
         mailbox.command.has_more_packets = inbound.deliver(due, &mut mailbox.inbox).into();
         let next_arrival = inbound.next_arrival();
         drop(inbound);
+        kept.add(mailbox.inbox.contents(), self.hosts.len());
         if let (Some(transcripts), frames @ [_, ..]) = (self.transcripts, mailbox.inbox.contents())
         {
             transcripts

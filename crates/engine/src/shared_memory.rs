@@ -22,12 +22,16 @@ use tidelock_protocol::layout::{
     CATALOG, CONTROL_BLOCK, HUGE_PAGE_BYTES, MAILBOX, PAGE_BYTES, PLACES, WORLD,
 };
 use tidelock_protocol::lower::{Answer, Catalog, Question};
-use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup, TurnReport};
+use tidelock_protocol::mailbox::{
+    ControlBlock, Doorbell, Mailbox, Processes, Queue, Setup, TurnReport,
+};
 use tidelock_protocol::parking::Area;
 use tidelock_protocol::profile::{Activity, Cost, TICKS_AT, Ticks};
+use tidelock_protocol::{HostId, echo};
 use tidelock_protocol::{Span, prefetch};
 
 use crate::allowance::Allowance;
+use crate::sampling::Sampler;
 use crate::spill::SpillFile;
 use crate::{Error, Options, cannot, cores, machine};
 
@@ -43,6 +47,7 @@ pub struct SharedMemory {
     /// Parking takes this for itself, and the errands of snapshots share it.
     pub parking_turn: RwLock<()>,
     pub allowance: Allowance,
+    pub sampler: Sampler,
     pub spill_file: SpillFile,
 }
 
@@ -99,6 +104,7 @@ impl SharedMemory {
             mailboxes,
             processes,
             place: 0,
+            sampler: Sampler::default(),
             catalog_writer: Mutex::new(()),
             parking_turn: RwLock::new(()),
             allowance: Allowance::new(),
@@ -294,6 +300,17 @@ impl SharedMemory {
 
     pub fn running_process(&self, mailbox: Doorbell) -> u32 {
         self.live_word(mailbox, offset_of!(Mailbox, report.pid)).load(Relaxed)
+    }
+
+    /// Returns the host whose turn it is at `mailbox`, and a copy of its latest output. That may be torn.
+    pub fn peek_at_output(&self, mailbox: Doorbell) -> (HostId, Queue<{ echo::QUEUE_BYTES }>) {
+        let host = self.live_word(mailbox, offset_of!(Mailbox, command.host)).load(Relaxed);
+        let words: [u32; size_of::<Queue<{ echo::QUEUE_BYTES }>>() / 4] =
+            std::array::from_fn(|word| {
+                self.live_word(mailbox, offset_of!(Mailbox, echo) + 4 * word).load(Relaxed)
+            });
+        // SAFETY: any bytes are a queue.
+        (HostId(host), unsafe { std::mem::transmute::<[u32; _], Queue<_>>(words) })
     }
 
     pub fn is_turn_over(&self, mailbox: Doorbell) -> bool {

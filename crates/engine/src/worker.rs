@@ -322,7 +322,7 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, is_trimmable, beats, unwritten, .. } =
+        let MailboxAccess { key, cpu: host_cpu, is_trimmable, beats, unwritten, kept, .. } =
             &mut *state.hosts[host.index()].access.lock();
         let last_cpu = match state.placement.processes.pack_at(mailbox) {
             None => host_cpu.replace(cpu as u32),
@@ -355,7 +355,7 @@ impl<'a> Worker<'a> {
             cpu,
         };
         let due = &mut self.due[index % (TURNS_AHEAD + 1)];
-        let next_arrival = state.deliver(host, due, mailbox, unwritten);
+        let next_arrival = state.deliver(host, due, mailbox, (unwritten, kept));
         if let Some(transcripts) = state.transcripts.filter(|_| is_last != 0) {
             transcripts.end_packets(host, take(unwritten));
         }
@@ -368,13 +368,16 @@ impl<'a> Worker<'a> {
     fn serve(&mut self, host: HostId) -> Result<bool, Error> {
         let state = self.state;
         let slot = &state.hosts[host.index()];
-        let MailboxAccess { key, unwritten, .. } = &mut *slot.access.lock();
+        let MailboxAccess { key, unwritten, kept, .. } = &mut *slot.access.lock();
         let mailbox = state.shared.mailbox(key);
         if matches!(mailbox.report.status, TurnReport::PAUSED | TurnReport::STOPPED) {
             return Ok(false);
         }
         if mailbox.report.status == TurnReport::CANNOT_BE_PACKED {
             return Err(state.cannot_pack(host, mailbox.report.obstacle));
+        }
+        if mailbox.report.status == TurnReport::NEEDS_WORK_MEASURED {
+            return state.measurer.serve(state, host, kept, mailbox).map(|()| true);
         }
         if mailbox.report.status == TurnReport::TELLS_SHELL {
             self.collect(host, mailbox)?;
@@ -395,7 +398,7 @@ impl<'a> Worker<'a> {
             let due = &mut self.due[0];
             slot.inbound.lock().take_due(Instant::ZERO, due);
             due.prefetch();
-            state.deliver(host, due, mailbox, unwritten);
+            state.deliver(host, due, mailbox, (unwritten, kept));
         }
         Ok(true)
     }

@@ -59,6 +59,8 @@ pub trait Platform {
     fn start_counting(&self);
     /// Ends the attempt. The next one is to meter the host from this time on.
     fn begin_again_metered(&self, from: Instant) -> !;
+    /// Has the host run again alone for the answer, if that is possible.
+    fn measure_work(&self, question: tidelock_protocol::counted::WorkQuestion) -> Option<u64>;
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

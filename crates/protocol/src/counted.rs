@@ -95,6 +95,19 @@ pub enum Metering {
     From(Instant),
     /// An earlier run has shown where the host begins to be counted, if anywhere.
     Known(Option<Onset>),
+    /// Always from this time on, and never before. The host is run alone to answer a [`WorkQuestion`].
+    OnlyFrom(Instant),
+}
+
+/// Asks how much work a stretch had had before the clock came to `until`. A host can't know that of a stretch that
+/// began unmetered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkQuestion {
+    /// The address space of its process.
+    pub space: u32,
+    /// The start of its period.
+    pub since: Instant,
+    pub until: Instant,
 }
 
 /// The point from which a host is counted.

@@ -16,6 +16,8 @@ pub const FILE_PIECE_BYTES: usize = crate::mailbox::PART_BYTES / 2;
 /// Each is answered with an `Option` of the type that it names, or else of `()`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// `u64`, of a host that has paused at the question's time. The engine asks this, and no debugger.
+    Work(crate::counted::WorkQuestion),
     /// [`Process`].
     Describe {
         process: u32,

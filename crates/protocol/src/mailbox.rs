@@ -328,6 +328,8 @@ impl TurnReport {
     pub const CANNOT_BE_PACKED: u32 = 10;
     /// The host can't go on, since it should have been metered from the instant in `question`.
     pub const NEEDS_METERING: u32 = 11;
+    /// The worker is to replace the [`WorkQuestion`](crate::counted::WorkQuestion) in `part` with an `Option<u64>`, and ring back.
+    pub const NEEDS_WORK_MEASURED: u32 = 13;
     /// The host can't go on, since its first stores into private pages should have been watched.
     pub const NEEDS_FIRST_STORES: u32 = 12;
     /// The worker is to put the count of the [`crate::parking::OwnPages`] in `part` into `question`, and ring back.

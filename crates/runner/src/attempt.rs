@@ -22,7 +22,7 @@ use crate::costs::{Stopwatch, costs_of, stats_of};
 use crate::memo_file::MemoFile;
 use crate::packing::Packer;
 use crate::plan::Plan;
-use crate::simulator::{Simulated, Simulator};
+use crate::simulator::{Onlooker, Simulated, Simulator};
 use crate::snapshots::Planner;
 use crate::{
     Interruption, Options, Original, Profile, Result, Snapshots, WarmState, check_processor,
@@ -44,6 +44,7 @@ pub struct Attempt<'a> {
     snapshots: Option<Snapshots>,
     interruption: Option<Interruption<'a>>,
     original: Option<&'a Original>,
+    onlooker: Option<&'a dyn Onlooker>,
     pub(crate) part: excerpt::Part<'a>,
 }
 
@@ -95,6 +96,7 @@ impl<'a> Attempt<'a> {
             snapshots: None,
             interruption: None,
             original: None,
+            onlooker: None,
             part: excerpt::Part::default(),
         })
     }
@@ -123,6 +125,10 @@ impl<'a> Attempt<'a> {
     /// Has an interrupted run leave what it has simulated. It still ends with an error.
     pub fn kept_after(self, interruption: Interruption<'a>) -> Self {
         Self { interruption: Some(interruption), ..self }
+    }
+
+    pub fn with_onlooker(self, onlooker: &'a dyn Onlooker) -> Self {
+        Self { onlooker: Some(onlooker), ..self }
     }
 
     /// Spares the run the searches that its `original` has made.
@@ -242,6 +248,7 @@ impl<'a> Attempt<'a> {
             part: self.part,
             pool: &mut warm_state.pool,
             watch,
+            onlooker: self.onlooker,
             restarts: Vec::new(),
         }
     }

@@ -48,6 +48,7 @@ pub fn costs_of(
         ("wakeups", json!(summary.wakeups)),
         ("workers", json!(simulator.options.workers)),
         ("packed_hosts", json!(summary.packed_hosts)),
+        ("measured_alone", json!(summary.measured.len())),
         ("confirmed_hosts", json!(if summary.is_confirmed { summary.packed_hosts } else { 0 })),
     ];
     let pays = simulator

@@ -48,6 +48,7 @@ impl CoverageRunner {
             part: attempt.part,
             pool: &mut self.warm_state.pool,
             watch: &|at| watch.borrow_mut()(at),
+            onlooker: None,
             restarts: Vec::new(),
         };
         let simulated = simulator.run(&attempt.resolved.table, Detail::DigestOnly, None)?;

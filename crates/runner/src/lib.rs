@@ -70,6 +70,7 @@ pub use crate::profile::{Activity, Cost, Profile, own_cpu};
 pub use crate::readiness::Readiness;
 pub use crate::recipe::Recipe;
 pub use crate::shell::{Shell, ShellCommand, ShellEnd, User};
+pub use crate::simulator::Onlooker;
 pub use crate::snapshots::{Snapshots, snapshot_cache};
 pub use crate::strikes::strikes_of;
 pub use crate::struck::{faults_of_link, first_strikes};

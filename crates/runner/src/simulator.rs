@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use tidelock_engine::{Attempted, Change, Echo, Observers, Summary};
+use tidelock_engine::{Attempted, Change, Echo, Observers, Sample, Summary};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{Instant, Span};
@@ -16,6 +16,13 @@ use crate::snapshots::Planner;
 use crate::warm_state::KeptPool;
 use crate::{Profile, Result, controls};
 
+/// Is told what a run is busy with, to show its progress.
+pub trait Onlooker: Sync {
+    /// A worker has been found waiting for this host. Each is asked some twenty times a second.
+    fn has_turn(&self, host: &str, last_line: Option<&[u8]>);
+    fn begins_again(&self, reason: &str);
+}
+
 pub struct Simulator<'a> {
     pub out: &'a Path,
     pub inputs: &'a Inputs,
@@ -26,6 +33,7 @@ pub struct Simulator<'a> {
     pub part: crate::excerpt::Part<'a>,
     pub pool: &'a mut KeptPool,
     pub watch: &'a dyn Fn(Instant) -> ControlFlow<()>,
+    pub onlooker: Option<&'a dyn Onlooker>,
     /// Why a world had to begin again, each time.
     pub restarts: Vec<String>,
 }
@@ -52,9 +60,15 @@ impl Simulator<'_> {
         let (tap, excerpt) = (record.as_ref().map(|record| record as _), self.part.plays);
         let observers = Observers { echo, tap, excerpt, ..Observers::default() };
         let simulated = self.simulate(table, detail, observers, self.options)?;
+        let (world, hosts) =
+            (World::new(table).expect("the builder wrote it"), &simulated.draft.hosts);
+        for &(host, from) in &simulated.summary.measured {
+            if hosts[host.index()].counted.is_some() {
+                self.plan.hints.learn(world, world.name(host), from);
+            }
+        }
         if !self.options.runs_code_in_place {
-            let world = World::new(table).expect("the builder wrote it");
-            self.plan.hints.age(world, &simulated.draft.hosts);
+            self.plan.hints.age(world, hosts);
         }
         Ok(simulated)
     }
@@ -113,7 +127,9 @@ impl Simulator<'_> {
 
     fn prepare_restart(&mut self, change: Change, table: &[u8]) -> Result<()> {
         if !matches!(change, Change::RestoreSaved) {
-            self.restarts.push(change.to_string());
+            let reason = change.to_string();
+            self.onlooker.inspect(|onlooker| onlooker.begins_again(&reason));
+            self.restarts.push(reason);
         }
         // A long stretch or a counted host has the rest of a screen translated, and its controls too.
         if matches!(change, Change::Meter { .. }) && self.options.runs_code_in_place {
@@ -141,6 +157,14 @@ impl Simulator<'_> {
         let profiler = options.is_profiled.then(Profiler::start);
         let (asked_before, hinted) =
             (self.inputs.listing(), self.plan.hints.mark(world, self.plan.findings, options));
+        let on_sample = self.onlooker.map(|onlooker| {
+            move |Sample { host, last_line }| {
+                // A wild write may have changed the number.
+                if host.index() < world.host_count() {
+                    onlooker.has_turn(world.name(host), last_line.as_deref());
+                }
+            }
+        });
         let outcome = tidelock_engine::run(
             hinted.as_deref().unwrap_or(table),
             self.inputs,
@@ -149,7 +173,11 @@ impl Simulator<'_> {
                 scratch_folder: &self.scratch_folder(),
                 snapshots: self.plan.snapshots.as_ref().map(Planner::for_engine),
             },
-            Observers { on_end: Some(&|| Ok(writer.settle()?)), ..observers },
+            Observers {
+                on_end: Some(&|| Ok(writer.settle()?)),
+                on_sample: on_sample.as_ref().map(|on_sample| on_sample as _),
+                ..observers
+            },
             options,
             self.plan.packer.as_ref().and_then(Packer::packing),
             &mut |at| (self.watch)(at),

@@ -4,6 +4,7 @@ use core::cell::Cell;
 use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
 
+use tidelock_protocol::counted::WorkQuestion;
 use tidelock_protocol::debug::{self, Request};
 use tidelock_protocol::echo::{self, MAX_PIECE_BYTES};
 use tidelock_protocol::layout::MAILBOX;
@@ -216,6 +217,12 @@ pub fn ask_for_metering(from: Instant) -> ! {
     mail!(report).question = from.as_nanos();
     pass_turn(command().worker, TurnReport::NEEDS_METERING);
     unreachable!("a turn for a host that can't go on");
+}
+
+pub fn ask_about_work(question: WorkQuestion) -> Option<u64> {
+    assert!(mail!(part).set(&debug::encode(&question)), "a question fits");
+    pass_turn(command().worker, TurnReport::NEEDS_WORK_MEASURED);
+    debug::decode(mail!(part).contents()).expect("the engine has encoded it")
 }
 
 pub fn ask_for_first_stores() -> ! {

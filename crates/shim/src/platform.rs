@@ -211,6 +211,10 @@ impl Platform for RealPlatform {
         mailbox::ask_for_metering(from)
     }
 
+    fn measure_work(&self, question: tidelock_protocol::counted::WorkQuestion) -> Option<u64> {
+        mailbox::ask_about_work(question)
+    }
+
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         catalog().get(question, path).unwrap_or_else(|| mailbox::ask(question, path))
     }

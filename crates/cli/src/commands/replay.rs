@@ -16,6 +16,7 @@ use crate::original::{open, require_recorded, scratch_folder, single_out};
 use crate::output::{conclude, note, require_vacant};
 use crate::own_files::OwnFiles;
 use crate::provenance;
+use crate::run_progress::RunProgress;
 
 /// Run a stored run again, and compare the two
 #[derive(clap::Args)]
@@ -132,8 +133,9 @@ impl Replay {
             pack_mode: self.run_options.pack_mode(false),
             ..self.run_options.options(durability)
         };
-        let ended = attempt::watched(attempt.resolved().world().stop_time(), |watch| {
-            Ok(attempt.run(&out, options, watch))
+        let progress = RunProgress::towards(attempt.resolved().world().stop_time());
+        let ended = attempt::watched_with(&progress, |watch| {
+            Ok(attempt.with_onlooker(&progress).run(&out, options, watch))
         });
         let finished = match ended? {
             Err(Error::Input(Unrecorded { path, .. }))

@@ -12,6 +12,7 @@ use crate::error::{Error, Exit, Result};
 use crate::forking::Forking;
 use crate::hints;
 use crate::output::{conclude, create_in_place, note, require_vacant};
+use crate::run_progress::RunProgress;
 use crate::{attendant, provenance, python};
 
 /// Run a scenario with one seed, store its trace, and print its digest
@@ -92,10 +93,10 @@ impl Run {
         let options = Options { detail, pack_mode, stores_whole_files: true, ..options };
         let symbols = self.perf_symbols.as_deref().map(create_in_place).transpose()?;
         let mut warm_state = symbols.map(WarmState::with_symbols_in).unwrap_or_default();
-        let end = attempt.resolved().world().stop_time();
+        let progress = RunProgress::towards(attempt.resolved().world().stop_time());
         let console = Console::new(attempt.resolved().world(), self.follow);
         let echo = |header, text: &[u8]| console.add(header, text);
-        let mut attempt = attempt.with_echo(&echo, self.follow);
+        let mut attempt = attempt.with_echo(&echo, self.follow).with_onlooker(&progress);
         if !self.snapshots.is_empty() {
             let save_at = self.snapshots.clone();
             attempt = attempt.with_snapshots(Snapshots {
@@ -115,8 +116,9 @@ impl Run {
         };
         let attempt = attempt.kept_after(Interruption { has_come, on_kept });
         attendant::set_keeping(true);
-        let finished =
-            attempt::watched(end, |watch| attempt.run_warm(&mut warm_state, &out, options, watch));
+        let finished = attempt::watched_with(&progress, |watch| {
+            attempt.run_warm(&mut warm_state, &out, options, watch)
+        });
         console.finish();
         if let Some(&at) = interrupted_at.get() {
             return Err(Error::new(Exit::NoResult, tidelock_trace::Error::Interrupted(at)));

@@ -77,7 +77,8 @@ impl Kernel {
                 let (space, _) = *self.debugger.breakpoints.get(&address)?;
                 self.spaces.in_use().any(|(id, _)| id == space).then_some(space)
             }
-            Request::Describe { .. }
+            Request::Work(_)
+            | Request::Describe { .. }
             | Request::DescribeFile { .. }
             | Request::ReadFile { .. }
             | Request::Mappings { .. }
@@ -88,6 +89,7 @@ impl Kernel {
     /// Returns the encoded reply.
     pub fn answer(&mut self, request: Request, here: SpaceId) -> Vec<u8> {
         match request {
+            Request::Work(question) => debug::encode(&Some(self.meter.work_for(question))),
             Request::Describe { process } => debug::encode(&self.describe(process)),
             Request::Registers { thread } => debug::encode(&self.processor_of(Tid(thread))),
             Request::Read { process, address, bytes } => {

@@ -10,7 +10,9 @@
 //!   time since the one before, even if it lands in the shim or in Linux. Once that is
 //!   `SUSPICIOUS_WORK`, the rest of the stretch is metered.
 //! - If the two together stay below the limit, so did the true work, and there is nothing to do.
-//! - Otherwise the attempt begins again, with the host metered from the start of that period. The count is then exact.
+//! - Otherwise the engine runs the host again alone, to measure the part that went unmetered. That needs its packets,
+//!   and a call since metering began, to mark the place. The count is then exact.
+//! - Failing that, the attempt begins again, with the host metered from the start of that period.
 //!
 //! A screen [runs code in place](crate::Platform::runs_code_in_place), and meters no stretch. It begins again when
 //! one has lasted as long as ordinary code takes to reach the limit.
@@ -18,7 +20,7 @@
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
 use tidelock_protocol::counted::{
-    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, WORK_PERIOD, start_of_period,
+    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, WORK_PERIOD, WorkQuestion, start_of_period,
 };
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{ProcessPlan, World};
@@ -102,6 +104,12 @@ impl Meter {
         }
     }
 
+    pub(super) fn work_for(&self, question: WorkQuestion) -> u64 {
+        self.stretches
+            .get(SpaceId(question.space))
+            .map_or(0, |stretch| stretch.work_in(question.since))
+    }
+
     /// The process in `space` has moved new data or has ended.
     #[inline]
     pub(super) fn end_stretch(&mut self, space: SpaceId) {
@@ -124,7 +132,7 @@ pub(super) fn is_printing(kernel: &mut Kernel, call: &Call) -> bool {
 }
 
 fn is_planned(metering: Metering) -> bool {
-    matches!(metering, Metering::From(_) | Metering::Known(Some(_)))
+    matches!(metering, Metering::From(_) | Metering::OnlyFrom(_) | Metering::Known(Some(_)))
 }
 
 impl Kernel {
@@ -184,8 +192,10 @@ impl Kernel {
 
     /// Whether all the work that decides is being metered.
     fn is_count_exact(&self) -> bool {
-        matches!(self.plan.metering, Metering::From(start) if start <= self.period())
+        let (period, stretch) = (self.period(), self.meter.stretches.get(self.spaces.here()));
+        matches!(self.plan.metering, Metering::From(start) | Metering::OnlyFrom(start) if start <= period)
             || self.known_onset().is_some()
+            || stretch.is_some_and(|stretch| stretch.is_measured_in(period))
     }
 
     /// Whether what the running thread does up to its next call belongs to a stretch.
@@ -252,7 +262,8 @@ impl Kernel {
     /// The running thread's process has had so many more `ticks`, each of which stands for this much real time.
     /// They cover all its time until now. Returns whether the thread is to be metered for that reason.
     pub fn suspect(&mut self, ticks: u32, tick: Span) -> bool {
-        if self.is_count_exact() || !self.is_in_stretch() {
+        let is_excused = matches!(self.plan.metering, Metering::OnlyFrom(_));
+        if is_excused || self.is_count_exact() || !self.is_in_stretch() {
             return false;
         }
         if self.platform.runs_code_in_place() {
@@ -277,7 +288,7 @@ impl Kernel {
         let since = self.meter.trusted_until;
         if self.plan.processes.iter().any(|process| process.execution == Execution::Auto)
             && !self.platform.runs_code_in_place()
-            && !matches!(self.plan.metering, Metering::Known(_))
+            && !matches!(self.plan.metering, Metering::Known(_) | Metering::OnlyFrom(_))
             && !matches!(self.plan.metering, Metering::From(start) if start <= since)
         {
             self.platform.begin_again_metered(since);
@@ -291,7 +302,22 @@ impl Kernel {
         }
         let stretch = self.stretch();
         stretch.add_metered(units);
-        if stretch.may_be_at_limit() {
+        if stretch.may_be_near_limit() {
+            self.settle_count();
+        }
+    }
+
+    /// The running thread's stretch may be near its limit.
+    #[cold]
+    fn settle_count(&mut self) {
+        if !self.is_count_exact() && !matches!(self.plan.metering, Metering::Known(_)) {
+            let (platform, SpaceId(space), since) =
+                (self.platform, self.spaces.here(), self.period());
+            self.stretch().measure_beginning(|until| {
+                platform.measure_work(WorkQuestion { space, since, until })
+            });
+        }
+        if self.stretch().may_be_at_limit() {
             self.require_exact_count();
         }
     }

@@ -41,6 +41,18 @@ impl Count {
     }
 }
 
+/// What is known of the beginning of a stretch, before it was metered.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Unmetered {
+    /// It is not over, or the clock hasn't moved since, so no other run of the host could tell where it ends.
+    #[default]
+    Open,
+    /// All has been metered since the clock came to this time, at which the metered work was this much.
+    Before(Instant, u64),
+    Measured,
+    Unmeasurable,
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Stretch {
     /// The start of its period.
@@ -49,6 +61,7 @@ pub struct Stretch {
     step_at: Instant,
     step: Count,
     is_step_timed: bool,
+    unmetered: Unmetered,
 }
 
 impl Stretch {
@@ -60,6 +73,9 @@ impl Stretch {
         }
         if self.step_at != now {
             (self.step_at, self.step) = (now, Count::default());
+            if self.unmetered == Unmetered::Open && self.whole.native >= OF_STRETCH.suspicious {
+                self.unmetered = Unmetered::Before(now, self.whole.metered);
+            }
         }
         self.is_step_timed = is_step_timed;
     }
@@ -97,13 +113,33 @@ impl Stretch {
         self.step.metered += units;
     }
 
+    /// Makes the count exact, if `measure` can tell how much work the stretch had had before a given time.
+    pub fn measure_beginning(&mut self, measure: impl FnOnce(Instant) -> Option<u64>) {
+        let Unmetered::Before(until, metered_then) = self.unmetered else { return };
+        self.unmetered = Unmetered::Unmeasurable;
+        if let Some(work) = measure(until) {
+            let metered = work + self.whole.metered - metered_then;
+            (self.whole, self.unmetered) =
+                (Count { metered, ..Count::default() }, Unmetered::Measured);
+        }
+    }
+
+    pub fn is_measured_in(&self, period: Instant) -> bool {
+        self.since == period && self.unmetered == Unmetered::Measured
+    }
+
+    pub fn work_in(&self, period: Instant) -> u64 {
+        if self.since == period { self.whole.metered } else { 0 }
+    }
+
     pub fn work_of_step(&self) -> u64 {
         self.step.metered
     }
 
     #[inline]
     pub fn is_suspicious(&self) -> bool {
-        self.any(|count, limit| count.native >= limit.suspicious)
+        self.unmetered == Unmetered::Measured
+            || self.any(|count, limit| count.native >= limit.suspicious)
     }
 
     pub fn is_suspicious_in(&self, period: Instant) -> bool {

@@ -173,6 +173,10 @@ impl Platform for Machine {
         panic!("it begins again at {} ns", from.as_nanos())
     }
 
+    fn measure_work(&self, _: tidelock_protocol::counted::WorkQuestion) -> Option<u64> {
+        None
+    }
+
     /// The lower layer holds one file, the program. It is at the start of the inputs.
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         const LISTING_OFFSET: u64 = 1 << 20;

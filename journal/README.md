@@ -127,6 +127,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Jobs without a queue](jobs.md): the dispatcher, leases that a new keeper relearns, and shares.
 - [The fleet on real machines](real-machines.md): 1,000 workers on one, then 94 machines and 500.
 - [Certificates that end](certificates.md): expiry and revocation, and how shelves learn of it.
+- [Idle workers and slow ones](slow-machines.md): filling a fleet with a hunt, and a sweep's end.
+- [What grows with the number of workers](thousand-workers.md): keepers under a thousand clients, and the driver for real machines.
 - [The window](window.md): giving a store no more work than it can take.
 - [The history check, and the real hunt](hunt.md): the first sweeps on real machines under faults.
 - [Results of the history check](history-check-results.md): the tables of those runs, and of later ones.

@@ -1,0 +1,40 @@
+# What grows with the number of workers
+
+**The question for real machines.** Do finished seeds an hour grow at 90% of proportion from 100 to 1,000 workers, for a sweep and for a hunt, while a tenth of the workers, a shelf and the elected keeper die?
+`bench/scale.py measure` and `compare` answer it for a fleet that runs. It has not been asked there yet.
+
+One machine can't answer it: here the workers' own processor time is the limit. It can show what breaks. All figures below are single runs of `bench/scale.py local` with a development build,
+on 8 cores of a machine at load 80 to 100. That makes each call far dearer than in a release.
+
+A worker whose run is a sleeping checker takes 12 process ids, and 8,000 were to be had. So 1,000 workers ran only tiny seeds, of which the machine takes a dozen at a time, and 550 were all busy.
+
+## What broke
+
+With 550 busy workers the keepers lost their seats over and over, with no fault. Clients' handshakes and calls shared two threads with the rounds. A round that was late cost the seat,
+every client then connected to every keeper, and the next round was late too.
+
+| 550 workers, runs of 25 s, with the faults | seats lost for no fault | seeds an hour |
+|---|---|---|
+| before, with workers at the servers' priority | 5 in 40 s, and then it was stopped | 12 seeds in all |
+| workers at `nice 19`, as if the servers had cores of their own | 3 | 15,100 |
+| and the three changes below | 0 | 36,100 |
+
+- **Clients have threads of their own.** A connection that carries rounds moves to the keeper's main threads after its handshake. Keepers mark their other connections, for inputs and relayed calls, by ALPN.
+- **Relayed calls share one question of who is elected.** After an election most clients relay for a minute, and each waiting call asked both other keepers every second.
+- **The desk rests** after a long round of handing out jobs, for nine times as long. Each call of an idle worker began a round over all the others.
+
+The three were not timed apart. The profile had the dispatcher at 15% of the keepers' time, so we take the first for the one that matters.
+
+Idle workers also counted the keepers' delay as time lost, so with 1,000 of them the report always named `queue` as the bottleneck. Now only an answer with a job counts.
+
+## What held
+
+@@TABLE@@
+
+In each, every stored byte was read back, and eight runs that were made again had their digests.
+
+## What still grows
+
+- Each waiting worker asks its keeper every 1.5 s whether it still serves, and each busy one renews its lease every 2.5 s: about 1,100 requests a second for 1,000 workers.
+- Handing out a job looks at every worker a few times, and a tick at every lease.
+- After an election no new job is handed out for 10 s, whatever the fleet's size.

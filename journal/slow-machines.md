@@ -15,7 +15,7 @@ Two more things held it back. A hunt sized its jobs by processor time, so runs t
 And the window doubled every 3 s on its way to the first round, which for 40 workers and runs of 5 s was more than a run's time. It now does so every 0.4 s, if jobs take over 3 s.
 These three were not timed apart. Together, in five runs' time on 40 workers, a hunt finished 199 runs and a sweep 145 (one run, a development build, a machine at load 100).
 
-**What is left.** The submitter makes a store's first run itself, since only that shows which files workers need. So a fleet is busy after 1.2 to 1.4 runs' time, and never before one.
+**What is left.** The submitter makes a store's first run itself, since only that shows which files workers need. So a fleet is never busy before one run's time. [550 workers](thousand-workers.md#what-held) were after 1.4.
 A short trial run with the runner's `until` could give most of the files at once. That has not been tried.
 
 ## A sweep's end

@@ -29,9 +29,20 @@ Idle workers also counted the keepers' delay as time lost, so with 1,000 of them
 
 ## What held
 
-@@TABLE@@
+A third of the way through each count of 45 or 60 s, the elected keeper, a shelf and a tenth of the workers were killed. The rows marked * were made before the three changes.
 
-In each, every stored byte was read back, and eight runs that were made again had their digests.
+| | workers | seeds an hour | for each living worker | a run's mean time | 95% had begun a run, after the first | elections |
+|---|---|---|---|---|---|---|
+| sweep, runs of 25 s* | 100 | 8,300 | 88 | 26 s | 5.8 s | 1 |
+| sweep, runs of 25 s | 550 | 36,100 | 70 | 40 s | 10.5 s | 1 |
+| hunt, runs of 25 s | 550 | 22,600 | 44 | 42 s | 9.7 s | 1 |
+| sweep, tiny seeds* | 1,000 | 315,000 | | | | 1 |
+| hunt, tiny seeds | 1,000 | 211,000 | | | | 1 |
+
+From 100 to 550 that is 79% of proportion, and so **no pass**. At 550 the runs themselves took half as long again, since the workers were short of processor time. We didn't find out why the hunt made less than the sweep.
+A hunt on 100 workers, at load 250 to 285, outlasted its time limit before it gave a figure. etcd timed out in that run, and there were three elections for no fault.
+
+In each row of the table, every stored byte was read back, and eight runs that were made again had their digests.
 
 ## What still grows
 

@@ -97,8 +97,15 @@ impl Overview {
         let client = Client::new(plan).map_err(bad_input)?.with_patience(PATIENCE);
         let ledger: Arc<dyn Ledger> = Arc::new(client.clone());
         let duties = Keepers(client.clone());
+        // During an upgrade, a keeper that has only the whole catalog may be the one that answers.
+        let catalog = async {
+            match ledger.catalog_of_fleet().await {
+                Err(tidelock_ledger::Error::Refused(_)) => ledger.catalog().await,
+                read => read,
+            }
+        };
         let mut overview = match tokio::try_join!(
-            ledger.catalog_of_fleet(),
+            catalog,
             duties.incomplete_sweeps(),
             duties.short_keepers(),
             audit::checked_report(&client)

@@ -13,7 +13,7 @@ use tidelock_protocol::spill::Request;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use crate::linux::{self, attempt, clock_ns, real};
+use crate::linux::{self, attempt, clock_ns};
 use crate::memory_file::spill_file;
 use crate::process::{space, this};
 use crate::{bytes, disturb, first_stores, guard, host, mailbox, parking, profiler};
@@ -65,7 +65,8 @@ fn bytes_at(pages: Range<u64>) -> &'static [u8] {
 fn find_twins(row: Range<u64>) -> Vec<u64> {
     let residency = &mut [0_u8; ROW_PAGES][..(row.end - row.start) as usize / PAGE];
     // SAFETY: it writes a byte for each page.
-    unsafe { real!(mincore, row.start, row.end - row.start, residency.as_mut_ptr()) };
+    let _else_none_is_merged =
+        unsafe { attempt!(mincore, row.start, row.end - row.start, residency.as_mut_ptr()) };
     // In a mapping of a file, Linux answers for the file's page.
     let index = |address: u64| (address - row.start) as usize / PAGE;
     parking::for_each_parked(row.clone(), |run| {

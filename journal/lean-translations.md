@@ -25,7 +25,16 @@ The price is 64. It can't be infinite, since a hot loop through a page in doubt 
 | one Node.js server: CPU, blocks | 1.00, 11,300 | 0.99, 17,900 (for 3) | 1.00, 26,000 | | 1.02, 32,700 |
 | six Node.js peers: CPU, faults | 1.00, 115,000 | 0.93, 82,000 | | 0.94, 53,000 | |
 
-It is 4. I had expected long runs of a runtime's own code in the cache to matter, and planned a second counter for them. Translating all of it costs 2%, so there is none.
+No price suited both, because any thread spent what others had paid: a JVM's compiler bought blocks after each of its syscalls. So blocks are now bought only from a place at which a stay has
+ended before and a fault has followed, with no syscall in between. A fault pays for 16, and no stay buys more in a row.
+
+| against 4 blocks for a fault, spent anywhere | Java | six Node.js peers | Erlang |
+|---|---|---|---|
+| CPU, with runs of 8 and of 32 blocks | 0.95, 0.96 | 0.90, 0.89 | 0.98, 0.98 |
+| blocks | 40,100 to 24,700, 29,200 | | |
+| faults | | 86,700 to 46,300, 43,400 | |
+
+I had expected long runs of a runtime's own code in the cache to matter, and planned a second counter for them. Translating all of it costs Node.js 2%, so there is none.
 
 ## No counts
 

@@ -36,6 +36,7 @@ struct State {
     flushes: Cell<disturb::Flushes>,
     /// The kernel's, when the translator was last told of an alias.
     alias_epoch: Cell<Option<u64>>,
+    ways_back: [Cell<u32>; 1024],
 }
 
 const STATE: u64 = CODE_CACHE + REGION_BYTES;
@@ -55,6 +56,11 @@ fn state() -> &'static State {
     assert!(this().has_code_cache.get());
     // SAFETY: `start` has written it, and no reference is kept across a visit to the kernel.
     unsafe { &*(place::at(STATE) as *const State) }
+}
+
+/// The entry for `address` in a hash table of the places from which a thread has gone on in place, and then faulted.
+pub fn way_back(address: u32) -> &'static Cell<u32> {
+    &state().ways_back[(address ^ address >> 10) as usize % state().ways_back.len()]
 }
 
 pub fn translator() -> RefMut<'static, Translator> {
@@ -103,6 +109,7 @@ pub fn start_translating() {
             translator: RefCell::new(translator),
             flushes,
             alias_epoch: Cell::new(None),
+            ways_back: [const { Cell::new(0) }; _],
         });
     }
 }
@@ -323,8 +330,8 @@ unsafe impl Process for RealPlatform {
         crate::first_stores::protect(page..page + PAGE_BYTES, protection);
     }
 
-    fn wants_block(&mut self) -> bool {
-        generated::wants_block()
+    fn wants_block(&mut self, address: u64) -> bool {
+        generated::wants_block(address)
     }
 
     fn count_block(&mut self) {

@@ -18,8 +18,8 @@ use crate::{cause, counted, coverage, debug, disturb, gate, host, meter, watchdo
 /// Around a file's page that is in doubt lies code that needs no translating, and each process pays for its own
 /// translations in memory. So a block of that code is translated only once so many faults have paid for it.
 const FAULTS_A_BLOCK: u32 = 64;
-/// A fault in generated code pays for this many, since such code keeps calling its runtime.
-const BLOCKS_A_FAULT: u32 = 4;
+/// A fault in generated code pays for this many, since such code keeps calling its runtime. No stay buys more in a row.
+const BLOCKS_A_FAULT: u32 = 16;
 /// A stay also outlasts one syscall for so many faults, or a hot page would fault after every call.
 const FAULTS_A_CALL: u32 = 128;
 const MAX_CALLS: u32 = 64;
@@ -30,24 +30,39 @@ pub struct Stays {
     faults: u32,
     /// What faults have paid, and no block has cost yet.
     credit: u32,
+    /// How many more blocks this stay may buy.
+    blocks_left: u32,
+    /// The low half of the address at which the last stay has ended for want of a block, unless a syscall has come since.
+    declined_at: Option<u32>,
     /// Whether the thread is being stepped to a place at which its stay can end.
     is_ending: bool,
 }
 
 impl Stays {
-    pub const NONE: Self = Self { faults: 0, credit: 0, is_ending: false };
+    pub const NONE: Self =
+        Self { faults: 0, credit: 0, blocks_left: 0, declined_at: None, is_ending: false };
 }
 
-/// Whether to translate a block of a file's code. If not, the stay ends and the block runs in place.
-/// Coverage must see trampolines too, which could.
-pub fn wants_block() -> bool {
-    let stays = this().stays.get();
+/// Whether to translate the block of a file's code at `address`. If not, the stay ends and the block runs in place.
+/// Blocks are bought only from a place at which a stay has ended before, and a fault has followed. So a thread that never
+/// comes to generated code, such as a JVM's compiler, buys none. Coverage must see trampolines too.
+pub fn wants_block(address: u64) -> bool {
     if coverage::is_on() {
         return true;
     }
-    let Some(credit) = stays.credit.checked_sub(FAULTS_A_BLOCK) else { return false };
-    this().stays.set(Stays { credit, ..stays });
-    true
+    let (mut stays, address) = (this().stays.get(), address as u32);
+    if stays.blocks_left == 0 && counted::way_back(address).get() == address {
+        stays.blocks_left = BLOCKS_A_FAULT;
+    }
+    let is_wanted = stays.blocks_left > 0 && stays.credit >= FAULTS_A_BLOCK;
+    if is_wanted {
+        stays.blocks_left -= 1;
+        stays.credit -= FAULTS_A_BLOCK;
+    } else {
+        stays.declined_at = Some(address);
+    }
+    this().stays.set(stays);
+    is_wanted
 }
 
 /// An instruction that is being run alone.
@@ -67,12 +82,15 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
         enter(true)
     }
     fn enter(is_in_doubt: bool) {
-        let Stays { faults, credit, .. } = this().stays.get();
+        let Stays { faults, credit, declined_at, .. } = this().stays.get();
         let earned = if is_in_doubt { 1 } else { BLOCKS_A_FAULT * FAULTS_A_BLOCK };
         let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(earned));
-        this().stays.set(Stays { faults, credit, is_ending: false });
+        this().stays.set(Stays { faults, credit, ..Stays::NONE });
         this().calls_to_stay.set(MAX_CALLS.min(faults / FAULTS_A_CALL) as u8);
         counted::start_translating();
+        if let Some(address) = declined_at {
+            counted::way_back(address).set(address);
+        }
         if meter::is_on() {
             counted::translator().start_slice(meter::SLICE);
         } else {
@@ -113,6 +131,7 @@ pub fn stay_after_call() {
     #[cold]
     fn stay() {
         this().calls_to_stay.update(|calls| calls - 1);
+        this().stays.update(|stays| Stays { blocks_left: 0, declined_at: None, ..stays });
         let is_stepped = counted::registers().flags & TRAP_FLAG != 0
             || debug::is_stepping()
             || this().is_entry_stepped.get();

@@ -246,7 +246,7 @@ impl Cache {
             }
             // An instruction that reaches into the next page may not be able to run natively.
             let is_inside = page_of(guest + decode::MAX_INSTRUCTION_BYTES) == page_of(guest);
-            if page.runs_natively && is_inside && !process.wants_block() {
+            if page.runs_natively && is_inside && !process.wants_block(guest) {
                 return Err(Stop::Declined);
             }
             extent = Extent::LeanBlock(next_start);

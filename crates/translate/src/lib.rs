@@ -53,7 +53,7 @@ pub unsafe trait Process {
     /// Takes the right to write a writable code page away, or gives it back.
     fn set_writable(&mut self, page: u64, is_writable: bool);
     /// Whether to make a lean translation of a block that could run natively. If not, the guest stops with [`Stop::Declined`].
-    fn wants_block(&mut self) -> bool {
+    fn wants_block(&mut self, _address: u64) -> bool {
         true
     }
     /// A block is about to be translated.

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::LazyLock;
@@ -67,10 +68,13 @@ impl<'a> Functions<'a> {
             return unnamed();
         };
         let mut known = self.known.borrow_mut();
-        if !known.contains_key(&(hash, address)) {
-            known.insert((hash, address), place_in(&self.source.read(&input, hash)?, address));
-        }
-        let Some(Place { function, activity }) = &known[&(hash, address)] else { return unnamed() };
+        let place = match known.entry((hash, address)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(place_in(&self.source.read(&input, hash)?, address))
+            }
+        };
+        let Some(Place { function, activity }) = place else { return unnamed() };
         // The name of a library or of a test often has a version or a hash.
         let file = without_numbers(path.rsplit('/').next().unwrap_or(path));
         let activity = activity.as_ref().map(|activity| format!(", {}", excerpt(activity)));

@@ -95,6 +95,7 @@ Seed 1, by release builds, once each, in core-seconds. The load was 50 to 80 for
 | the odds and the last fault | 344 | 0 | left out with fewer than 64 runs to spend; a starred strike is the last fault in any case |
 | in all | 551 | **180** | |
 
+Seed 2, which nothing was tuned on, named a relay of its circuit by 63, and had shown it at 184.
 That is a third, and the aim of 135 is missed for the proof. What is left is four runs of all hosts, of 20, 30, 10 and 10 simulated seconds.
 
 - An earlier `stop_time` would have cut the failing runs short as well, but it is part of a snapshot's past. So a run can now end at a time and be judged as if a failure had ended it.

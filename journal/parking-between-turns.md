@@ -81,6 +81,16 @@ Each mapping gets one page copied first, because Linux [never joins](first-store
 **The room** can't be judged from a sample, since a sample doesn't show which pages are equal: a half of Tor's are, and nearly all of replicas' tables. So hosts are saved in a spread order, and after each thirty-second the rest is
 expected to cost what the latest half did. A snapshot that can't fit costs a sixteenth of its saving.
 
+**What a seed costs.** The third was forked at 150 s, in 4,700 MiB on 4 workers, before [equal pages were merged](equal-pages.md). The twentieth came later, and is a sweep of three seeds with 700 MiB each.
+
+| | core-s of the first seed | of one more | the snapshot | saving, restoring |
+|---|---|---|---|---|
+| 300 relays, 1,000 clients | 950 | 309 | 9.0 GiB of pages in 2.5 | 26 s, 2.1 s |
+| 45 relays, 150 clients | 148 | 40 and 39 | 0.26 GiB | |
+
+So a seed of the third cost 0.44 of a whole run with room, where 0.3 was wanted. It began with 2.18 million pages parked, took 1.39 million back, and parked 0.8 million again. In the same load, the run with room
+was not timed from 150 s on; on a quieter machine that part was 0.26 of it, which is the floor. A seed with room to spare was not measured.
+
 ## Admission
 
 - A dispatcher refuses a worker only if it has less than a third of a run's memory. The figures above are at 0.31 and 0.42, and a worker on which a run doesn't fit says so and leaves it to others.
@@ -88,6 +98,8 @@ expected to cost what the latest half did. A snapshot that can't fit costs a six
 
 ## What is left
 
+- **The full network was not run** with these changes, nor was any size on a quiet machine. `cargo xtask bench parked-tor-full` does that. The third's 1.31 misses the target of 1.25, by less than the load can explain.
+- With the default `execution`, on a busy machine, relays are metered while they make keys, and then keep about 12 MiB of code cache each. At a third that was 3.8 GiB to park, and made the snapshot 4.2 GiB. The figures above for a third are with `native`.
 - The store and the snapshot were in the page cache in all these runs. Under a real limit some of the pages that come back are reads of the disk, which was not measured.
 - A snapshot doesn't keep what parking has learnt of its pages, and a restored run copies the hosts' files and the spill file whole.
 - `MADV_GUARD_INSTALL` would save the real mappings, which are a twentieth of the budget, and [two fifths of a fault](parking.md#how-a-page-is-taken-away). It needs Linux 6.15, so both ways would stay.

@@ -27,11 +27,12 @@ pub enum Wide {
 pub fn other_readings(line: &[u8]) -> Vec<Vec<u8>> {
     let is_special = |byte: u8| (byte < b' ') & (byte != b'\t') | (byte >= 0xfe);
     let mut readings = Vec::new();
-    if !line.iter().fold(false, |any, &byte| any | is_special(byte)) {
+    if !line.starts_with(&[0]) && !line.iter().fold(false, |any, &byte| any | is_special(byte)) {
         return readings;
     }
     if line.contains(&0) {
-        readings.push(line.iter().copied().filter(|&byte| byte != 0).collect());
+        readings
+            .push(line[leading_nuls(line)..].iter().copied().filter(|&byte| byte != 0).collect());
     }
     if has_wide_units(line) {
         let shifted = |(wide, shift): (Wide, usize)| Some(wide.decode(line.get(shift..)?));
@@ -97,6 +98,14 @@ pub fn newline_rest_bytes(line: &[u8]) -> usize {
     line.iter().take(3).take_while(|&&byte| byte == 0).count()
 }
 
+/// Returns how many NULs `bytes` begins with.
+pub fn leading_nuls(bytes: &[u8]) -> usize {
+    let words =
+        bytes.as_chunks().0.iter().take_while(|&&word| u128::from_ne_bytes(word) == 0).count();
+    let whole = words * size_of::<u128>();
+    whole + bytes[whole..].iter().take_while(|&&byte| byte == 0).count()
+}
+
 /// Where the line begins that goes on after `text`.
 pub fn last_line_start(text: &[u8]) -> usize {
     finder(b'\n').rfind(text).map_or(0, |newline| newline + 1)
@@ -134,6 +143,9 @@ impl Wide {
     }
 
     fn decode(self, bytes: &[u8]) -> Vec<u8> {
+        if leading_nuls(bytes) == bytes.len() {
+            return alloc::vec![0; bytes.len() / self.unit_bytes()];
+        }
         let units = self.units(bytes).filter(|&unit| unit != BYTE_ORDER_MARK);
         let decoded: String = match self.unit_bytes() {
             2 => char::decode_utf16(units.map(|unit| unit as u16))

@@ -203,9 +203,15 @@ pub struct LinePattern {
 }
 
 impl LinePattern {
-    pub fn advance(&self, state: u16, bytes: &[u8]) -> u16 {
-        bytes.iter().fold(state, |state, &byte| {
-            self.transitions[usize::from(state)][usize::from(self.classes[usize::from(byte)])]
-        })
+    pub fn advance(&self, mut state: u16, mut bytes: &[u8]) -> u16 {
+        while let [byte, rest @ ..] = bytes {
+            let class = self.classes[usize::from(*byte)];
+            let next = self.transitions[usize::from(state)][usize::from(class)];
+            // Binary data may have gigabytes of NULs, each of which leaves the state as the one before did.
+            let skipped =
+                if next == state && *byte == 0 { crate::text::leading_nuls(rest) } else { 0 };
+            (state, bytes) = (next, &rest[skipped..]);
+        }
+        state
     }
 }

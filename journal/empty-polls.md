@@ -34,6 +34,13 @@ guided by a profile, which the old one was. Without any of these changes such a 
 
 Where a cell has two figures, the second is from the round that gave the last column.
 
+Inside the full Driftnet, packed, a relay added this much CPU time to each of two simulated seconds. Each is the difference of two single runs, and so is uncertain by about 1 s.
+
+| core-s | C, polls | Go, polls | C, the clock | Go, the clock | Python, polls |
+|---|---|---|---|---|---|
+| `2d8b375` | 5.0 | 5.2 | 8.4 | 11.2 | 13.7 |
+| now | 1.2 | 1.9 | 4.7 | 7.9 | 11.4 |
+
 **The roofline** is the gate, which took about 12 ns of a call there, where a poll took 150 to 230 and a read of the clock 115. Real time is 100 and 40. A thread that is over 320 ms into its half second is metered,
 which about doubles a call. Python's own code is a third of its time, and each of its reads of the clock ends the series of polls and the test for idleness.
 

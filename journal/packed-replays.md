@@ -12,12 +12,12 @@ If that comes out, each host has made the records of an exact run, which is all 
 A replay that differs begins again as an ordinary run, and only that one is reported. So a real difference costs two runs. A replay by another build is likely to differ, and is an ordinary run from the start.
 A control has no digest to expect, so its packs are still confirmed.
 
-CPU time of a whole replay against `--no-pack`, on one worker, with both on one core at once. The Driftnet had a third of its size, the engine was not optimised, and the machine was crowded. Each is one pair.
+CPU time of a whole replay against `--no-pack`, on one worker, with both on one core at once. The engine was not optimised, and the machine was crowded. Each is one pair.
 
-| latencies | simulated s | share | target, at full size |
+| latencies | the full Driftnet | a third of it | target |
 |---|---|---|---|
-| 5 to 300 ms | 15 | 0.78 | 0.75 |
-| 5 ms | 3 | 0.73 | 0.57 |
-| 12 regions | 4 | 0.69 | 0.4 |
+| 5 to 300 ms | 0.77 (10 simulated s) | 0.78 | 0.75 |
+| 5 ms | 0.76 (3 s) | 0.73 | 0.57 |
+| 12 regions | 0.65 (4 s) | 0.69 | 0.4 |
 
-The last two targets count on fewer wake-ups too, from a bound for each region and from bets on peers and on quiet ACKs. Those are not built.
+The runs are short, so starting the hosts weighs much. The last two targets count on fewer wake-ups too, from a bound for each region and from bets on peers and on quiet ACKs. Those are not built.

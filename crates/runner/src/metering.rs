@@ -31,6 +31,9 @@ pub struct Hints {
     is_on_file: bool,
 }
 
+/// What the file holds: the kinds that are metered, and those that are watched.
+type Memo = (Vec<(HostKind, Hint)>, BTreeSet<HostKind>);
+
 #[derive(Serialize, Deserialize)]
 struct Hint {
     from: Instant,
@@ -45,7 +48,7 @@ impl Hints {
         if file == self.file {
             return;
         }
-        let memo: Option<(Vec<(HostKind, Hint)>, BTreeSet<HostKind>)> = file.read();
+        let memo: Option<Memo> = file.read();
         (self.file, self.is_on_file) = (file, memo.is_some());
         let (metered, watched) = memo.unwrap_or_default();
         self.metered.extend(metered);

@@ -30,12 +30,16 @@ fn a_stray_goes_only_if_its_runs_are_kept_elsewhere_or_it_is_a_mirror() {
     fs::copy(&first, &twin).unwrap();
     user.finish(&mut store, 3..6);
     let (repeated, only) = (user.shelve(&store, 2..5), user.shelve(&store, 5..7));
+    let judged_otherwise = blob_of(&user.shelve_with(&store, 0..1, &["a checker has failed it"]));
     let [_mirror, unknown] = ["a build", "anything else"]
         .map(|text| block_on(user.shelves.store(Content::of_bytes(text), false)).unwrap()[0].blob);
 
     fleet_command(&fleet, "audit", "").expect(0);
     assert!(!twin.exists());
-    assert_eq!(shelved(&fleet), [store.blobs[0], store.blobs[1], blob_of(&only), unknown].into());
+    assert_eq!(
+        shelved(&fleet),
+        [store.blobs[0], store.blobs[1], blob_of(&only), judged_otherwise, unknown].into()
+    );
 
     // Their workers had only stalled.
     store.blobs.push(blob_of(&only));

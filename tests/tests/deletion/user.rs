@@ -100,7 +100,17 @@ impl User {
 
     /// Writes a blob with the runs of `seeds` to the shelves, and returns the facts that would finish them.
     pub fn shelve(&self, store: &Store, seeds: std::ops::Range<u64>) -> Vec<Body> {
-        let results = Vec::from_iter(seeds.map(result));
+        self.shelve_with(store, seeds, &[])
+    }
+
+    /// The same, where each run has these `failures`.
+    pub fn shelve_with(
+        &self,
+        store: &Store,
+        seeds: std::ops::Range<u64>,
+        failures: &[&str],
+    ) -> Vec<Body> {
+        let results = Vec::from_iter(seeds.map(|seed| result(seed, failures)));
         let head =
             Vec::from_iter(results.iter().map(|body| Fact::of_sweep(store.id, body.clone())));
         let archives = Vec::from_iter(head.iter().map(|_| Archive::Packed(vec![0; 100])));
@@ -163,12 +173,12 @@ impl User {
 }
 
 /// Each call gives another attempt, with the same digest.
-fn result(seed: u64) -> Body {
-    let (failures, sometimes, consequences, allowed, moments, tested) = Default::default();
+fn result(seed: u64, failures: &[&str]) -> Body {
+    let (sometimes, consequences, allowed, moments, tested) = Default::default();
     let ran = Ran {
         digest: Hash::of(&seed.to_le_bytes()),
         outcome: Outcome::Passed,
-        failures,
+        failures: failures.iter().map(|&failure| failure.into()).collect(),
         sometimes,
         consequences,
         allowed,

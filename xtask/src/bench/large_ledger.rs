@@ -13,6 +13,8 @@ use tidelock_tests::aged_fleet::add_stores;
 use tidelock_tests::alone;
 use tidelock_tests::fleet::{LocalFleet, Node, Process};
 
+use super::lab::Lab;
+
 /// Nearly all the traces are in one store of each thousand, as large as that of a sweep of 100,000 seeds.
 const SMALL_STORE: u64 = 3;
 const LARGE_STORE: u64 = 97_003;
@@ -25,14 +27,19 @@ struct Site<'a> {
     fleet: LocalFleet,
 }
 
+pub fn row(lab: &mut Lab) -> anyhow::Result<Vec<f64>> {
+    Ok(measure(lab.tidelock(), 100_000)?)
+}
+
 /// Returns the figures of the row, for so many `stores` with 100 traces each on average.
-pub fn measure(tidelock: &Path, stores: usize) -> Result<Vec<f64>> {
+fn measure(tidelock: &Path, stores: usize) -> Result<Vec<f64>> {
     let folder = tempfile::tempdir()?;
     let fleet = LocalFleet::open(&folder.path().join("fleet"), &LocalFleet::loopback_layout(1, 2))?;
     let site = Site { tidelock, folder: folder.path(), fleet };
     fs::create_dir(site.folder.join("scenario"))?;
     fs::write(site.folder.join("scenario/s.yaml"), alone("/bin/true", ""))?;
-    let start_shelves = || Result::<Vec<_>>::from_iter([0, 1].map(|it| site.start(Node::Shelf(it))));
+    let start_shelves =
+        || Result::<Vec<_>>::from_iter([0, 1].map(|it| site.start(Node::Shelf(it))));
     let young_sweep_s = {
         let _servers = (site.start(KEEPER)?, start_shelves()?);
         site.until_whole()?;
@@ -97,7 +104,9 @@ impl Site<'_> {
     fn seconds(&self, machine: &str, words: &str) -> Result<f64> {
         let began = Instant::now();
         let has_succeeded = self.succeeds(machine, words)?;
-        has_succeeded.then(|| began.elapsed().as_secs_f64()).ok_or(Error::other(format!("`{words}` fails")))
+        has_succeeded
+            .then(|| began.elapsed().as_secs_f64())
+            .ok_or(Error::other(format!("`{words}` fails")))
     }
 
     fn until_whole(&self) -> Result<f64> {
@@ -106,12 +115,18 @@ impl Site<'_> {
 
     fn sweep_s(&self, store: &str, worker: usize) -> Result<f64> {
         let _worker = self.start(Node::Worker(worker))?;
-        self.seconds("desk", &format!("sweep scenario/s.yaml --seeds 1..200 --store {store} --fleet"))
+        self.seconds(
+            "desk",
+            &format!("sweep scenario/s.yaml --seeds 1..200 --store {store} --fleet"),
+        )
     }
 
     /// From a new worker's start to its first result.
     fn first_job_s(&self) -> Result<f64> {
-        self.seconds("desk", "sweep scenario/s.yaml --seeds 1..2 --store waiting --detach --fleet")?;
+        self.seconds(
+            "desk",
+            "sweep scenario/s.yaml --seeds 1..2 --store waiting --detach --fleet",
+        )?;
         let (node, _worker) = (Node::Worker(1), self.start(Node::Worker(1))?);
         until(|| Ok(self.count(node, "\"finished\"") > 0))
     }

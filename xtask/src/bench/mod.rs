@@ -5,6 +5,7 @@
 mod against;
 mod causes;
 mod lab;
+mod large_ledger;
 mod marks;
 mod memory;
 mod networks;

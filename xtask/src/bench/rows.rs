@@ -155,6 +155,16 @@ pub const ROWS: &[Row] = rows! {
         "parked-tor-full-12-busy" "the same: busy cores" "of 4",
         "parked-tor-full-seed" "one more seed of a fork at 150 s, in 14 GiB: CPU" "x a whole run" AtMost(0.3),
     }
+    "ledger" super::large_ledger::row {
+        "ledger-start" "10 million traces in 100,000 stores: a keeper's start" "s" AtMost(30.0),
+        "ledger-memory" "the same: the elected keeper's most memory" "GiB" AtMost(2.0),
+        "ledger-elections" "the same: further elections" "elections",
+        "ledger-whole" "the same: from the start until the fleet is whole" "s",
+        "ledger-status" "the same: `fleet status`" "s" AtMost(1.0),
+        "ledger-results" "the same: a new machine's `results`" "s" AtMost(1.0),
+        "ledger-job" "the same: a new worker's first result" "s" AtMost(1.0),
+        "ledger-sweep" "the same: a sweep of 200 tiny seeds" "x on a new fleet",
+    }
     "examples" examples {
         "tor" "the Tor example: CPU" "s",
         "go-example" "the Go example: CPU" "s",

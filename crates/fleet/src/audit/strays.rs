@@ -5,7 +5,7 @@
 //!
 //! - It is of a deleted store.
 //! - It has no head, and is an input: a mirror that a dead keeper has left.
-//! - Each of its runs is in a blob that the ledger knows, with the same digest, and enough copies of that have just
+//! - Each of its runs is in a blob that the ledger knows, with the same digest and failures, and enough copies of that have just
 //!   been read. The ledger gets the order to delete it only if it has still not heard of the stray by then.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,8 +41,10 @@ pub struct Schedule {
     pub listed_at: Option<Instant>,
 }
 
-/// A stray, with the runs that it holds and their digests.
-type Stray = (BlobCopy, Vec<(RunId, Hash)>);
+/// A run with its digest and its failures. A checker may judge two runs of one digest differently.
+type Run = (RunId, Hash, Vec<String>);
+/// A stray, with the runs that it holds.
+type Stray = (BlobCopy, Vec<Run>);
 
 impl Audit {
     pub(super) fn want_strays(&self, at: Instant) {
@@ -133,7 +135,7 @@ impl Audit {
     }
 
     /// Returns the sweep of `copy` and its runs, or `None` if it doesn't begin as a blob does.
-    async fn head_of(&self, copy: &BlobCopy) -> Result<Option<(Hash, Vec<(RunId, Hash)>)>> {
+    async fn head_of(&self, copy: &BlobCopy) -> Result<Option<(Hash, Vec<Run>)>> {
         let head = match blob::read_head_by(copy, |range| self.read(copy, Some(range))).await {
             Err(error) if error.is_damage() || matches!(error, Error::Refused(_)) => {
                 return Ok(None);
@@ -142,7 +144,8 @@ impl Audit {
         };
         let sweep = head.first().and_then(|fact| fact.sweep);
         let sweep = sweep.filter(|_| head.iter().all(|fact| fact.sweep == sweep));
-        let runs = blob::results_in(&head).map(|(run, ran)| (run.clone(), ran.digest));
+        let runs = blob::results_in(&head)
+            .map(|(run, ran)| (run.clone(), ran.digest, ran.failures.clone()));
         Ok(sweep.map(|sweep| (sweep, runs.collect())))
     }
 
@@ -208,9 +211,9 @@ impl Audit {
             return Some(copies);
         }
         let (mut grounds, mut lacking) = (Vec::new(), BTreeSet::from_iter(runs.iter().cloned()));
-        let is_candidate = |blob: &tidelock_ledger::Blob| {
-            blob.runs.iter().any(|held| lacking.contains(&(held.run.clone(), held.digest)))
-        };
+        let names = BTreeSet::from_iter(runs.iter().map(|(run, ..)| run));
+        let is_candidate =
+            |blob: &tidelock_ledger::Blob| blob.runs.iter().any(|held| names.contains(&held.run));
         let blobs = holdings.blobs().filter(|(_, it)| it.blob.as_ref().is_some_and(is_candidate));
         for blob in Vec::from_iter(blobs.map(|(blob, _)| blob)) {
             let Some(copies) = self.whole_copies(blob, holdings).await else { continue };

@@ -149,7 +149,7 @@ impl CoverageCommand {
         let shares = processors.min(room).min(runs.len());
         let (definition, inputs) = (
             Definition::clone(&sweep.definition),
-            tidelock_sweep::copy_inputs(&sweep, &default_cache()?).await?,
+            tidelock_sweep::copy_inputs(sweep, &default_cache()?).await?,
         );
         Ok(Work { definition, inputs, runs, shares, workers: processors / shares })
     }

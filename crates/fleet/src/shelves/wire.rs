@@ -75,9 +75,8 @@ impl Wire {
     pub async fn list(&self, shelf: &Server, first_byte: u8) -> Result<Vec<BlobCopy>> {
         let response = self.post(shelf, LIST, first_byte, LIST_PATIENCE).await?;
         let body = body(shelf, expect(shelf, response, StatusCode::OK)?);
-        let files: Vec<(&str, u64)>;
         let list = collect(body, MAX_LIST_BYTES, "a list").await?;
-        files = serde_json::from_slice(&list)
+        let files: Vec<(&str, u64)> = serde_json::from_slice(&list)
             .map_err(|error| unavailable(shelf, format_args!("gives no list: {error}")))?;
         Ok(files
             .into_iter()

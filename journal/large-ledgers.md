@@ -36,7 +36,7 @@ The 10 bytes say which store names each copy. Without them a worker could name a
 
 Two mistakes were found by reading the first version. A store that had to make way during `fleet audit` counted as read. And a shelf was shaken as of the start of the look that missed a copy, so a store that closed during that look kept its findings.
 
-## Figures
+## Figures of those changes
 
 The ledgers were forged: stores of 100,000 runs, each run with a blob of 16 bytes on two shelves. All ran once, on eight cores of an AMD guest whose load was 70 to 280.
 *Before* is the release build of `2d8b3755`. *After* is the quick build (`opt-level = 1`), which is slower than a release; no release was measured.
@@ -56,10 +56,52 @@ The ledgers were forged: stores of 100,000 runs, each run with a blob of 16 byte
 | 400 real stores | 176 MiB for the elected keeper and 74 for another. It was 717 |
 | 10 million traces in 100 stores, one keeper, with its shelves down | The journal of 4,615 MiB opened in **101 s** (131 s of CPU), into 1,342 MiB. In the next 4 min there was no further election, the audit read 32 stores, and the keeper reached 1,813 MiB |
 
+## A second pass: the start, the catalog and the inputs
+
+| what | before | now |
+|---|---|---|
+| A keeper's start | read the journal twice, and decoded every fact | reads it once, in a pipeline. Of a routine fact it decodes only the sweep and the kind. Four threads fill the tables, and 32 sync the inputs |
+| A client's catalog | all stores, with each definition for its receipts | three *excerpts*: by name, by sweep, and of the fleet. The keeper indexes each |
+| The dispatcher's memory | an agenda for every store, with a whole B-tree node of orders | only for a store that is awake or has a standing order |
+| The census | a set of hashes for each store, and all orders | 4 bytes for each input that a store names |
+| Inputs in a status | each keeper listed its folder, and sent the list | a folder is listed only if it has changed, and a list is sent only if its digest differs |
+| Repair and audit | every byte passed through the elected keeper, twice | shelves hash their own copies, and fetch from each other. The keeper gets a byte for each 256 KiB |
+| A keeper's allocator | huge pages, and no free page ever went back | small pages, which go back after a second |
+
+The journal now also [shrinks](deleting-stores.md). A shelf may read another's copy only once a keeper has lent it that. A signed token would save that request, but needs a key that shelves don't have.
+
+## Figures
+
+`cargo xtask bench ledger` forges the ledger and measures it. These are of a release build, with one keeper, on eight shared cores of an AMD guest whose load was 60 to 360. Each ran once unless it says otherwise, and `2d8b3755` was not run beside it.
+There was no room for the row at its full size, so the last column has the whole journal and **no shelves**.
+
+| stores; traces | 10,000; 1 million | 100,000; 300,000 | 100,000; 10 million | target |
+|---|---|---|---|---|
+| the journal | 0.5 GB | 2.1 million facts | 5.1 GB, 41 million facts | |
+| from the start to the election | 3.9 s | 8.5 s | 29.8, 26.5, 16.5 and START s, as the load fell | 30 s |
+| further elections | none | none | none | none |
+| until the fleet is whole | 76 s | 116 s | | |
+| `fleet status` | 0.2 s | 1.4, 0.8 and 0.8 s | | 1 s |
+| a new machine's `results` | 0.2 s | 0.4, 0.2 and 0.2 s | | 1 s |
+| a new worker's first result | 0.35 s | 1.4 s | | 1 s |
+| `fleet stores` | | 1.8 and 1.6 s | 0.7 s | |
+| 200 tiny seeds, against a new fleet | 1.4 times as long | 2.35 times, beside a build that began meanwhile | | the same |
+| the elected keeper's most memory, with the allocator as it was | 0.67 GiB | 0.62 GiB | 2.31 GiB after 4 min | 2 GiB |
+
+The allocator's two settings were tried on that same binary and journal, from outside:
+
+| the most memory, two minutes after the start | |
+|---|---|
+| as it was | 2.21 GiB |
+| free pages go back | 2.09 GiB |
+| and pages are small | 1.76 GiB. LONG |
+
+The wrong guess was that the audit's open stores were the excess. Nearly all of the keeper was in huge pages, which threads had touched once.
+
 ## What is left
 
-- **The start misses its 30 s** in that build. It decodes every fact, and reads the journal twice at once. To decode only the start of a routine fact is the next step, and a compacted journal the real one.
-- The other 68 stores would add about 130 MiB, by the count of their copies. That is close to 2 GiB, of which the index is two thirds.
-- Each election, and each restart of a shelf, has every store read again: about 7 s for each 100,000 traces in that build. The fleet serves meanwhile, but isn't whole.
+- **Each election, and each restart of a shelf, still has every store read again:** 76 s for a million traces above, and so ten minutes or more for ten million. The fleet serves meanwhile, but isn't whole, and frees no deleted store's copies.
+  For a shelf, a summary could keep a sum over its copies there, to be compared with a listing. For an election, the keepers could pass summaries on, each with the starts of its shelves. Neither was tried.
+- Whether a sweep is as quick in an old fleet is not shown. Both figures above are single runs of a few seconds on a crowded machine, while the audit listed the shelves.
+- How repair grows with the shelves was not measured, since all of them share one disk here.
 - One store is in memory whole, in the audit and in the dispatcher. So it is the largest store that bounds their memory.
-- 100,000 stores were not tried. Each status still lists every input on every keeper, and a client still reads the whole catalog.

@@ -45,6 +45,14 @@ pub fn never_purge() {
     tidelock_engine::memory::THRIFT.get_or_init(|| set_thrift);
 }
 
+/// For a keeper, which runs no guests and lives for years. Free pages go back after a second, and new ones are small.
+/// That saves a fifth of a large ledger's memory (journal/large-ledgers.md).
+#[cfg(feature = "fleet")]
+pub fn keep_lean() {
+    mi_option_set(PURGE_DELAY, 1000);
+    let _only_costs_memory = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 /// While the engine is short of memory, free pages go back at once, which takes no clock, and new ones are small.
 fn set_thrift(is_on: bool) {
     mi_option_set(PURGE_DELAY, if is_on { 0 } else { -1 });

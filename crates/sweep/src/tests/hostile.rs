@@ -10,7 +10,7 @@ use tidelock_trace::{Digest, FileHasher, Manifest, Stored};
 use tidelock_untrusted::budget;
 
 use super::{Ending, Fake, Fixture, JobSlot, POLICY, RunSpec, Simulator, steady, write_run};
-use crate::archive::{pack, unpack};
+use crate::archive::{Files, pack, unpack};
 use crate::attempt::hash_of;
 use crate::traces::Packed;
 use crate::{Definition, Sweep};
@@ -39,7 +39,10 @@ async fn a_pack_can_not_write_outside_its_folder() {
         let mut packed = zstd::Encoder::new(Vec::new(), 1).unwrap();
         packed.write_all(&[&(head.len() as u64).to_le_bytes(), &head[..]].concat()).unwrap();
         let folder = tempfile::tempdir_in(outside.path()).unwrap();
-        assert_eq!(unpack(&*packed.finish().unwrap(), 0, None, folder.path()).is_ok(), is_harmless);
+        assert_eq!(
+            unpack(&*packed.finish().unwrap(), 0, None, (folder.path(), Files::All)).is_ok(),
+            is_harmless
+        );
         assert_eq!(outside.path().read_dir().unwrap().count(), 1);
     }
 }
@@ -51,7 +54,8 @@ async fn a_trace_unpacks_only_in_proportion_unless_we_padded_it() {
     fixture.complete("1", POLICY, Fake(steady)).await;
     fixture.sweep.fetch(1, None, &run).await.unwrap();
     let unpacks = |packed: &[u8]| {
-        unpack(packed, packed.len() as u64, None, tempfile::tempdir().unwrap().path()).is_ok()
+        unpack(packed, packed.len() as u64, None, (tempfile::tempdir().unwrap().path(), Files::All))
+            .is_ok()
     };
     for (name, size) in [("trace/index", 20 << 20), ("trace/world.zst", 1 << 20)] {
         let zeros = vec![0; size];
@@ -74,7 +78,8 @@ async fn outputs_take_room_only_in_proportion_unless_we_padded_them() {
     fixture.complete("1", POLICY, Fake(steady)).await;
     fixture.sweep.fetch(1, None, &run).await.unwrap();
     let unpacks = |packed: &[u8]| {
-        unpack(packed, packed.len() as u64, None, tempfile::tempdir().unwrap().path()).is_ok()
+        unpack(packed, packed.len() as u64, None, (tempfile::tempdir().unwrap().path(), Files::All))
+            .is_ok()
     };
     let with_files = |files| Manifest { files, ..Manifest::read(&run).unwrap() };
     let packed_head = |manifest: &Manifest| {
@@ -143,7 +148,8 @@ async fn zeros_are_unpacked_only_in_proportion_and_holes_not_at_all() {
     let head = with_file(zeros).to_bytes();
     let head = budget::pack(&[&(head.len() as u64).to_le_bytes(), &head[..]].concat(), 1).unwrap();
     let bomb = [head, zstd::encode_all(&*vec![0; 64 << 20], 1).unwrap().repeat(256)].concat();
-    let refusal = unpack(&*bomb, 0, None, tempfile::tempdir().unwrap().path()).err().unwrap();
+    let refusal =
+        unpack(&*bomb, 0, None, (tempfile::tempdir().unwrap().path(), Files::All)).err().unwrap();
     assert!(refusal.to_string().contains("too many zeros"), "{refusal}");
 
     std::fs::create_dir_all(run.join("hosts")).unwrap();
@@ -155,7 +161,7 @@ async fn zeros_are_unpacked_only_in_proportion_and_holes_not_at_all() {
     }
     let packed = pack(&run, &with_file(sparse), None, Vec::new()).unwrap();
     assert!(packed.len() < 10_000);
-    unpack(&*packed, 0, None, out.path()).unwrap();
+    unpack(&*packed, 0, None, (out.path(), Files::All)).unwrap();
     let (copy, mut end) = (std::fs::File::open(out.path().join("hosts/db")).unwrap(), [9; 6]);
     copy.read_exact_at(&mut end, file.metadata().unwrap().len() - 6).unwrap();
     assert_eq!(end, [0, 2, 2, 2, 2, 2]);

@@ -42,6 +42,7 @@ impl Keeper {
             listen: self.listen,
             version: tidelock_runner::version(),
         };
+        crate::allocator::keep_lean();
         let duties = duties(&plan)?;
         log_json();
         let None = until_signal(async {

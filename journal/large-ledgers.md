@@ -78,7 +78,7 @@ There was no room for the row at its full size, so the last column has the whole
 | stores; traces | 10,000; 1 million | 100,000; 300,000 | 100,000; 10 million | target |
 |---|---|---|---|---|
 | the journal | 0.5 GB | 2.1 million facts | 5.1 GB, 41 million facts | |
-| from the start to the election | 3.9 s | 8.5 s | 29.8, 26.5, 16.5 and START s, as the load fell | 30 s |
+| from the start to the election | 3.9 s | 8.5 s | 29.8, 26.5, 16.5 and 25.2 s | 30 s |
 | further elections | none | none | none | none |
 | until the fleet is whole | 76 s | 116 s | | |
 | `fleet status` | 0.2 s | 1.4, 0.8 and 0.8 s | | 1 s |
@@ -94,7 +94,7 @@ The allocator's two settings were tried on that same binary and journal, from ou
 |---|---|
 | as it was | 2.21 GiB |
 | free pages go back | 2.09 GiB |
-| and pages are small | 1.76 GiB. LONG |
+| and pages are small | 1.76 GiB, and in another run 1.82 after six minutes |
 
 The wrong guess was that the audit's open stores were the excess. Nearly all of the keeper was in huge pages, which threads had touched once.
 
@@ -102,6 +102,7 @@ The wrong guess was that the audit's open stores were the excess. Nearly all of 
 
 - **Each election, and each restart of a shelf, still has every store read again:** 76 s for a million traces above, and so ten minutes or more for ten million. The fleet serves meanwhile, but isn't whole, and frees no deleted store's copies.
   For a shelf, a summary could keep a sum over its copies there, to be compared with a listing. For an election, the keepers could pass summaries on, each with the starts of its shelves. Neither was tried.
+- No run at the full size lasted until the audit had read every store, which adds 20 bytes for each trace that is left.
 - Whether a sweep is as quick in an old fleet is not shown. Both figures above are single runs of a few seconds on a crowded machine, while the audit listed the shelves.
 - How repair grows with the shelves was not measured, since all of them share one disk here.
 - One store is in memory whole, in the audit and in the dispatcher. So it is the largest store that bounds their memory.

@@ -55,6 +55,9 @@ So a cache holds both kinds of block, and metering translates what it runs a sec
 The branch `tried/translator-switches` has a switch for each. The real `ret` pops its address from the table of returns, and not from the guest's stack as in the prototype, where
 a return from a read-only stack would have faulted.
 
+A Tor is metered only while it makes its keys, and kept those blocks for good. Now a cache in which four fifths of the blocks count is dropped after 32 faults with no metering, and after
+four times as many each further time. At the end of the Tor example the caches have 8 MiB, not 13, for a tenth more translated blocks.
+
 ## Erlang's second mapping
 
 [An earlier entry](in-place.md) left this, since every other way to the bytes must end the watch. Those ways all pass through the kernel, so one counter does it: a fork, a new mapping of the file, or a write or an
@@ -77,3 +80,31 @@ I had expected its early fork to leave some pages comparing themselves. No sampl
 
 Huge pages first seemed to give nothing, as they had in the prototype. Guests run with `PR_SET_THP_DISABLE`, so neither had any.
 
+## Against `2d8b375`
+
+These are two releases with default settings, at once on one processor. The new one had all of the above but the rule on where blocks are bought, and its shim's profile knew none of the new functions.
+
+| core-seconds, in each round | `2d8b375` | now | share | target |
+|---|---|---|---|---|
+| `servers/node` | 7.5, 6.7, 9.2 | 4.8, 4.3, 6.5 | 0.64 | 0.85 |
+| `servers/erlang` | 3.2, 3.3, 3.2 | 2.6, 2.4, 2.5 | 0.78 | 0.8 |
+| `servers/java` | 10.8, 11.3, 13.3 | 8.8, 9.0, 11.0 | 0.82 | 0.8 |
+| ten Node.js peers | 14.5, 16.9, 15.7 | 9.9, 11.5, 11.3 | 0.69 | |
+| a TLS client and its server | 7.5, 7.4, 8.4 | 6.5, 6.3, 7.1 | 0.85 | |
+| not tuned on: thirty Node.js hosts | 39.4, 38.9 | 28.2, 27.4 | 0.71 | |
+| ZooKeeper | 22.0, 19.3, 20.1 | 18.7, 16.5, 16.8 | 0.85 | |
+| RabbitMQ | 55.2, 50.0 | 69.3, 42.7 | 1.25, 0.85 | |
+
+Java misses its target. The later rule gains it 5% by itself, but no release was timed with that. A shim that had it, but no profile and only thin link-time optimisation, gave 0.78, 0.83 and 0.84 for the first three rows.
+RabbitMQ's hosts come to be metered, most likely with a new beginning in the first round, and one of them then ran no code in place. Lean translations don't help there.
+
+**The roofline** is generated code in place, which takes 0.71, 0.78 and 0.74 of the lean CPU for Node.js, Erlang and Java. Translated code still runs 1.4 to 1.6 times as long as it does in place, which is half or more
+of that gap. Making translations is 4 to 6% of one server's CPU, and 11% of twenty peers'.
+
+## Not built
+
+- **Translations that hosts and seeds share.** They could save those 4 to 11%, and some cache misses. But hosts have their libraries at different addresses, and a block holds addresses and is patched when it is
+  linked. Shared pages would need whole files translated beforehand, with no address in them.
+- **Real calls in translations that count.** They are the next thing to try, for RabbitMQ and for counted runs. Watches for a doubling also still meter Java and Node.js, which nearly doubles their blocks.
+- **The x87 unit's undefined codes.** To clear them is cheap but wrong: `fwait` leaves them undefined, and glibc's `expl` reads them with `fstsw`, which begins with one. So they must be kept, as AMD keeps them.
+  That needs a copy of the codes, and a way out of the cache at each `fnstsw`, `fldcw` and comparison. No processor at hand changes them, so nothing could have shown that it works.

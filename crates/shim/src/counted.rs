@@ -114,6 +114,16 @@ pub fn start_translating() {
     }
 }
 
+/// Gives back the memory of a native guest's cache, if metering has filled it. No thread is in the cache.
+pub fn drop_metered_cache() -> bool {
+    let is_dropped = this().has_code_cache.get() && translator().is_mostly_counting();
+    if is_dropped {
+        before_change(&(0..USER_END));
+        discard_cache();
+    }
+    is_dropped
+}
+
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
     this().stays.set(generated::Stays::NONE);

@@ -23,6 +23,10 @@ const BLOCKS_A_FAULT: u32 = 16;
 /// A stay also outlasts one syscall for so many faults, or a hot page would fault after every call.
 const FAULTS_A_CALL: u32 = 128;
 const MAX_CALLS: u32 = 64;
+/// Metering translates all that a program runs, often only at its start. It is taken to be over after so many faults,
+/// and after four times as many for each time that this was wrong.
+const FAULTS_AFTER_METERING: u32 = 32;
+const MAX_DROPS: u8 = 8;
 
 /// What a program's stays in the cache have cost, which decides how far the next one goes.
 #[derive(Clone, Copy)]
@@ -30,6 +34,9 @@ pub struct Stays {
     faults: u32,
     /// What faults have paid, and no block has cost yet.
     credit: u32,
+    /// After how many more faults with no metering in between its cache may be dropped, and how often it has been.
+    faults_to_drop: u32,
+    drops: u8,
     /// How many more blocks this stay may buy.
     blocks_left: u32,
     /// The low half of the address at which the last stay has ended for want of a block, unless a syscall has come since.
@@ -39,8 +46,15 @@ pub struct Stays {
 }
 
 impl Stays {
-    pub const NONE: Self =
-        Self { faults: 0, credit: 0, blocks_left: 0, declined_at: None, is_ending: false };
+    pub const NONE: Self = Self {
+        faults: 0,
+        credit: 0,
+        faults_to_drop: 0,
+        drops: 0,
+        blocks_left: 0,
+        declined_at: None,
+        is_ending: false,
+    };
 }
 
 /// Whether to translate the block of a file's code at `address`. If not, the stay ends and the block runs in place.
@@ -82,10 +96,15 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
         enter(true)
     }
     fn enter(is_in_doubt: bool) {
-        let Stays { faults, credit, declined_at, .. } = this().stays.get();
+        let Stays { faults, credit, declined_at, faults_to_drop, mut drops, .. } =
+            this().stays.get();
+        if faults_to_drop == 1 && drops < MAX_DROPS && counted::drop_metered_cache() {
+            drops += 1;
+        }
+        let faults_to_drop = faults_to_drop.saturating_sub(1);
         let earned = if is_in_doubt { 1 } else { BLOCKS_A_FAULT * FAULTS_A_BLOCK };
         let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(earned));
-        this().stays.set(Stays { faults, credit, ..Stays::NONE });
+        this().stays.set(Stays { faults, credit, faults_to_drop, drops, ..Stays::NONE });
         this().calls_to_stay.set(MAX_CALLS.min(faults / FAULTS_A_CALL) as u8);
         counted::start_translating();
         if let Some(address) = declined_at {
@@ -200,6 +219,10 @@ pub fn leave(registers: &Registers) {
     let work = counted::translator().end_slice(registers);
     this().is_translated.set(false);
     if meter::is_on() {
+        this().stays.update(|stays| Stays {
+            faults_to_drop: FAULTS_AFTER_METERING << (2 * stays.drops),
+            ..stays
+        });
         host::kernel().add_metered_work(work);
     }
 }

@@ -16,6 +16,8 @@ use crate::{Alias, Process, Stop, lean, least};
 /// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
 const MAX_PROTECTED_PAGES: usize = 1 << 13;
 const MIN_BUCKETS: usize = 1 << 11;
+/// Fewer blocks take less memory than an empty cache's tables.
+const MIN_DROPPED_BLOCKS: usize = 1 << 10;
 const MAX_BLOCKS: usize = 1 << 21;
 /// A cache with more blocks, live or dead, is not kept for the next program. These take some 16 MiB.
 const MAX_KEPT_BLOCKS: usize = 1 << 16;
@@ -131,6 +133,12 @@ impl Cache {
         self.blocks.truncate(0);
         self.pages.truncate(0);
         self.rehash(MIN_BUCKETS);
+    }
+
+    /// See [`crate::Translator::is_mostly_counting`].
+    pub fn is_mostly_counting(&self) -> bool {
+        let lean = self.blocks.iter().filter(|block| block.is_lean).count();
+        self.blocks.len() - lean >= MIN_DROPPED_BLOCKS.max(4 * lean)
     }
 
     pub fn needs_flush(&self) -> bool {

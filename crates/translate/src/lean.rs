@@ -20,6 +20,17 @@ const CALL_BYTES: u32 = 5;
 /// An entry of [`RETURNS`]: the guest's address, and then ours.
 const RETURN_BYTES: u32 = 16;
 
+/// Where a signal has found a lean translation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interruption {
+    /// All registers but `rip` are the guest's, and this is its `rip`. The slice may end here.
+    At(u64),
+    /// Some registers are borrowed. Within a few instructions the answer is another, and none of those reads the trap flag.
+    Between,
+    /// It is about to leave the cache, or is in a string instruction that must run to its end.
+    Leaving,
+}
+
 fn entry_in_returns(guest: u64) -> u32 {
     RETURNS + (guest as u32).wrapping_mul(RETURN_BYTES) % RETURNS_BYTES
 }

@@ -34,8 +34,9 @@ mod undefined;
 use tidelock_protocol::counted::{CodePage, Cycle, Update};
 
 pub use decode::{build_decoder_tables, may_fault, repeated_store};
+pub use lean::Interruption;
 pub use region::REGION_BYTES;
-pub use run::{Interruption, Translator};
+pub use run::Translator;
 
 /// The real process in which the guest and the translator run.
 ///

@@ -15,6 +15,7 @@ use tidelock_protocol::registers::Registers;
 use crate::cache::Cache;
 use crate::decode::{self, Decoded, Extent, STRING_BYTES_PER_UNIT};
 use crate::emit::{Checkpoint, Edge, MarkKind, Reason};
+use crate::lean::Interruption;
 use crate::probe::{Finding, Probe};
 use crate::region::*;
 use crate::{Process, Stop, heads, rewrite};
@@ -39,17 +40,6 @@ pub struct Translator {
     stepped_work: u64,
     is_flush_wanted: bool,
     debugger_step: DebuggerStep,
-}
-
-/// Where a signal has found a lean translation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Interruption {
-    /// All registers but `rip` are the guest's, and this is its `rip`. The slice may end here.
-    At(u64),
-    /// Some registers are borrowed. Within a few instructions the answer is another, and none of those reads the trap flag.
-    Between,
-    /// It is about to leave the cache, or is in a string instruction that must run to its end.
-    Leaving,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,6 +128,11 @@ impl Translator {
 
     pub fn is_lean(&self) -> bool {
         self.cache.out.is_lean
+    }
+
+    /// Whether so many blocks count, and so few are lean, that the cache is best dropped once metering is over.
+    pub fn is_mostly_counting(&self) -> bool {
+        self.cache.is_mostly_counting()
     }
 
     /// A signal has come while the code at `rip` was running in a lean slice.

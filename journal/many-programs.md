@@ -4,7 +4,20 @@
 The aims were 0.65 of that CPU, 28 GiB and 400 s on 16 workers, and half of Shadow's CPU with no more than its memory.
 
 All figures here are from a virtual machine of 32 processors with **three to ten times more work than that**, and each is one run unless it says otherwise. So CPU times are high, wall times say little, and only memory is firm.
-**The full size has not been measured since these changes:** `cargo xtask bench tor-3900` does that.
+`cargo xtask bench tor-3900` measures the full size on a quiet one, which has yet to be done.
+
+## The full network
+
+Seed 41, with `execution: native`, room to spare, a release build and 10 workers. It passed, and nothing was parked.
+
+| | before | now | aim |
+|---|---|---|---|
+| memory, GiB | 45 | **27.3**: 24.9 by the counters that gave 45, 1.9 of spill file, and about 0.4 of mirrors | 28, and then 22 |
+| core-seconds | 3,166 | **2,968**, with the load between 150 and 400 | 2,050 |
+| wall, s | 924 on 8 workers | 684, on about 4.3 processors' worth | 400 on 16 workers |
+
+So the aim for memory is met, and the other two are not shown. The load inflates CPU time by an amount that we couldn't measure: a rough prototype with fewer of these changes took 2,392 core-seconds on a calmer day.
+Of the memory, 18.6 GiB are private pages and 4.2 the hosts' heaps and files. One home for all hosts would save about 2 more, and trimmed mailboxes about 0.5.
 
 ## What was changed
 
@@ -38,7 +51,7 @@ of its first two seconds. Tor's clients start 60 times a simulated second, so at
 
 ## Tor at a third of the size
 
-300 relays and 1,000 clients, with `execution: native` and room to spare, took **8,089 MiB** for 13,860. Of that, 561 MiB are the spill file, which Linux can evict. In proportion the full size would take 26 GiB.
+300 relays and 1,000 clients, with `execution: native` and room to spare, took **8,089 MiB** for 13,860. Of that, 561 MiB are the spill file, which Linux can evict.
 
 | MiB at 185 s | resident | distinct |
 |---|---|---|

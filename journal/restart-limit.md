@@ -26,3 +26,25 @@ The numbers above were chosen before any of them was run, and not changed.
 | held-out/forgotten-promise | 4 | 4 | yes |
 
 The real systems of the corpus were not measured, and nor were times.
+
+## A price for dear starts
+
+Restarts are about 40% of a heavy seed, so a start that costs more might count as several. That can only pay if fewer restarts give a dear system more finds for its CPU.
+So the limit was first simply divided by four, to 16 restarts for each of three hosts. Both builds swept the same seeds at the same time, with the quick shim, on a very busy machine.
+
+| bug | seeds | finds, before and after | core-s, before and after | core-s a find, as a share |
+|---|---|---|---|---|
+| tuning/ladder (C) | 300 | 158, 126 | 47, 49 | 1.30 |
+| tuning/torn-epoch (C) | 300 | 26, 15 | 83, 78 | 1.62 |
+| tuning/libraft-rollback (C) | 300 | 6, 5 | 401, 313 | 0.94 |
+| tuning/nats-unsynced (Go) | 100 | 12, 10 | 341, 323 | 1.14 |
+| tuning/nats-bit-flip (Go) | 120 | 4, 5 | 412, 366 | 0.71 |
+| tuning/etcd-stuck-leader (Go) | 100 | 6, 6 | 651, 560 | 0.86 |
+| tuning/pysyncobj-match-index (Python) | 100 | 49, 51 | 263, 165 | 0.60 |
+
+The geometric mean is 0.97, so a lower limit for all gains nothing: the two planted bugs need their storms. A perfect price, which left the programs in C alone, would give 0.88. But only
+Python's gain is larger than the noise of its counts, and the Go servers save just 5 to 14% of their CPU. On `bench/clusters/zookeeper.yaml`, 10 of 20 seeds still had its
+`NullPointerException`, against 9 of the 18 that had ended with today's limit, and an exact run of a failing seed took 111 core-s against 131.
+
+**Not adopted.** It would change every chaotic digest of such systems for a gain that these counts don't establish, and the held-out half was not run. No price was built. Whoever tries one
+should measure it on a bug in a JVM or in Erlang, of which the corpus has none.

@@ -49,7 +49,7 @@ const CONTROLS_TO_SETTLE: u32 = 3;
 
 /// What the controls of earlier runs have shown of each way of giving up: a program, its status and its fatal line.
 ///
-/// A run that is given these skips the controls of a settled way, which halves a seed of etcd with disk errors. It may then
+/// A run that is given these skips the controls of a settled way, which saves a third of a seed of etcd with disk errors. It may then
 /// miss a crash that happens to end alike, so only a hunt's screens are. See journal/screening.md.
 #[derive(Default)]
 pub struct Precedents(RefCell<BTreeMap<String, Precedent>>);

@@ -18,9 +18,11 @@ impl Runner {
     /// Returns the manifest of the run that it leaves at `out`, or else why there is none.
     pub(crate) async fn make_run(&self, making: Making<'_>, is_cold: bool) -> Result<Made> {
         let Making { job, run, .. } = making;
-        let gives_advice = job.policy.notes_moments;
+        let is_hunted = job.policy.notes_moments;
         if !job.screens() || self.distrusts_screens.load(Relaxed) {
             let pack_mode = self.packing.mode_for(job, &self.admission);
+            // A hunt that keeps no pass has had to give its screens up, and isn't to be advised of them.
+            let gives_advice = is_hunted && job.policy.keeps_passing;
             let manner = Manner { is_cold, pack_mode, gives_advice, ..Manner::default() };
             return self.make_as(making, manner).await;
         }
@@ -32,8 +34,8 @@ impl Runner {
             is_cold,
             pack_mode: self.packing.mode_of_screen(),
             keep: if has_digest { Keep::Digest } else { Keep::Verdict },
-            is_hunted: job.policy.notes_moments,
-            gives_advice,
+            is_hunted,
+            gives_advice: is_hunted,
         };
         let screen = match self.make_as(making, manner).await? {
             Ok(screen) if is_sampled || screen.verdict.outcome != Outcome::Passed => screen,

@@ -371,7 +371,6 @@ impl Submitter {
         while !self.has_stopped() {
             if self.has_stale_order && !self.is_stopping {
                 self.withdraw(false).await;
-                self.doubt_screened_passes();
                 self.place().await?;
                 check = self.inquire();
             }

@@ -166,7 +166,10 @@ impl Submitter {
     /// Places a new order. A fleet gets one even if nothing is outstanding, since that also tells it on
     /// what terms to make lost runs again.
     pub(super) async fn place(&mut self) -> Result<()> {
-        (self.order, self.has_stale_order) = (OrderId::random(), false);
+        self.order = OrderId::random();
+        if std::mem::take(&mut self.has_stale_order) {
+            self.doubt_screened_passes();
+        }
         let seeds = self.asked.as_ref().map(|asked| asked.seeds.ranges()).unwrap_or_default();
         let is_in_ranges =
             |run: &&RunName| self.asked.as_ref().is_some_and(|asked| !asked.lost.contains(run));

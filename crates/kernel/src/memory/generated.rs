@@ -121,14 +121,14 @@ impl Kernel {
                 alias = Some((address, is_open(address, view)));
             }
         }
-        extent.alias_epoch.set(Some(self.spaces.alias_epoch.clone()));
+        extent.alias_epoch.set(Some(self.spaces.alias_epoch().clone()));
         Some(alias.unwrap_or((page, false)))
     }
 
     /// It changes with each fork, and when a file with such code is written by a call or is mapped again.
     #[inline]
     pub fn alias_epoch(&self) -> u64 {
-        self.spaces.alias_epoch.get()
+        self.spaces.alias_epoch().get()
     }
 
     /// As [`Self::code_page`], for a native process. Its patched code changes only by being mapped anew.

@@ -52,8 +52,7 @@ pub struct Spaces<Memory> {
     deferred: VecDeque<(SpaceId, DeferredWork)>,
     last_work: Option<fn(&mut Kernel)>,
     last_id: u32,
-    /// See [`Kernel::sole_alias`].
-    pub alias_epoch: Rc<Cell<u64>>,
+    alias_epoch: Rc<Cell<u64>>,
 }
 
 impl<Memory: Default> Default for Spaces<Memory> {
@@ -97,6 +96,11 @@ impl<Memory: Default> Spaces<Memory> {
     pub fn fork(&mut self, copy: Memory) -> SpaceId {
         self.alias_epoch.update(|epoch| epoch + 1);
         self.add(Some(copy))
+    }
+
+    /// See [`Kernel::sole_alias`].
+    pub fn alias_epoch(&self) -> &Rc<Cell<u64>> {
+        &self.alias_epoch
     }
 
     /// Those that have a thread.

@@ -18,7 +18,7 @@ const MAX_SIGNALS: &[(&str, [u64; 2])] = &[
 ];
 
 fn main() {
-    let parts: [(&str, fn(&str)); 3] = [("chaotic", chaotic), ("calm", calm), ("counted", count)];
+    let parts = [("chaotic", chaotic as fn(&str)), ("calm", calm), ("counted", count)];
     let mut trials = Vec::new();
     for example in examples() {
         for (part, check) in parts {

@@ -24,6 +24,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [allowed-exit-stays-down](allowed-exit-stays-down.md): A server that may answer `SIGTERM` with 1 stayed down
 - [allowed-helper-kills-server](allowed-helper-kills-server.md): A helper's allowed failure killed the server beside it
 - [allowed-number-hides-others](allowed-number-hides-others.md): An allowed report hid those with other numbers
+- [anomaly-hides-anomaly](anomaly-hides-anomaly.md): One anomaly of a history hid all others
 - [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
 - [any-ip-block-admits-all](any-ip-block-admits-all.md): Any `ipBlock` admitted all pods
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
@@ -180,6 +181,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cut-gateway-destroys-run](cut-gateway-destroys-run.md): A store's node that had been cut off came back, and destroyed a finished run
 - [cut-off-tail-blamed](cut-off-tail-blamed.md): `tail -f` was blamed when its reader had had enough
 - [cut-replay-claims-divergence](cut-replay-claims-divergence.md): A replay that was cut short was said to diverge
+- [daemon-becomes-search](daemon-becomes-search.md): A daemon that became a search passed
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
 - [daemon-fails-before-launcher](daemon-fails-before-launcher.md): A daemon that failed just before its launcher exited passed
 - [daemon-job-slowed](daemon-job-slowed.md): A daemon's job was taken for a wait
@@ -206,6 +208,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
 - [defect-shares-excuse](defect-shares-excuse.md): A defect shared the excuse of one like it
 - [deferred-ring-guest-hung](deferred-ring-guest-hung.md): The guest `io_uring_rings` hung on Linux 6.18
+- [deleted-files-stayed-in-memory](deleted-files-stayed-in-memory.md): The text of deleted files stayed in memory
 - [detach-trusts-layer](detach-trusts-layer.md): A sweep that detached didn't notice a changed file
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
 - [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
@@ -259,6 +262,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
 - [exit-taken-for-launch](exit-taken-for-launch.md): A server's exit with 0 was taken for a launch
+- [exits-cost-more-with-more-hosts](exits-cost-more-with-more-hosts.md): An exit cost more with each further host
 - [expected-failure-fails-test](expected-failure-fails-test.md): `unittest.expectedFailure` failed a marked test
 - [expired-key-is-outage](expired-key-is-outage.md): An expired key was taken for an outage
 - [expired-loses-its-files](expired-loses-its-files.md): Expired runs became nondeterministic after a repair
@@ -471,6 +475,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [job-fails-before-first-probe](job-fails-before-first-probe.md): A Job failed the run before its server was ready
 - [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
 - [job-outlasts-credit](job-outlasts-credit.md): A job of over 20 million polls was taken for a wait
+- [joiner-starts-doomed-etcd](joiner-starts-doomed-etcd.md): A keeper started an etcd that was bound to exit
 - [journal-and-definition-stop-repair](journal-and-definition-stop-repair.md): A damaged journal and a damaged definition stopped each other's repair
 - [journalless-shelf-unsynced](journalless-shelf-unsynced.md): A shelf on ext4 with no journal lost confirmed copies
 - [junit-command-lost-store](junit-command-lost-store.md): The commands in the script's JUnit file named a deleted store
@@ -609,6 +614,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
 - [metered-worker-never-charged](metered-worker-never-charged.md): A metered loop that moved new data was never charged
 - [metered-x87-spinner-counted](metered-x87-spinner-counted.md): A spinner that used the x87 unit had two digests
+- [metering-lifts-watchpoints](metering-lifts-watchpoints.md): Metering lifted a debugger's watchpoints
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [mishandled-error-excused](mishandled-error-excused.md): An assertion that a mishandled error of the disk causes was excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
@@ -679,7 +685,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ordered-history-unheard](ordered-history-unheard.md): An ordered client's operations were in no history
 - [ordered-poller-stops-run](ordered-poller-stops-run.md): An ordered command's polls stopped a correct run
 - [ordered-report-unheard](ordered-report-unheard.md): An ordered command's report was heard nowhere
-- [orphan-copies-stay](orphan-copies-stay.md): Copies that the ledger never heard of are never deleted
+- [orphan-copies-stay](orphan-copies-stay.md): Copies that the ledger never heard of were never deleted
 - [orphan-rerun-screens-for-ever](orphan-rerun-screens-for-ever.md): A seed of which only a rerun was left was screened for ever
 - [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
 - [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
@@ -741,6 +747,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [piped-history-blamed](piped-history-blamed.md): A correct store was called not linearizable if its clients' history went through a pipe
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
 - [piped-server-never-signalled](piped-server-never-signalled.md): A server that read a pipe was never signalled
+- [piped-zeros-crawl](piped-zeros-crawl.md): Zeros through a pipe crawl on a host that watches its lines
 - [piped-zombie-passes](piped-zombie-passes.md): A failed child passed because its stdout was a pipe
 - [pipes-copied-files](pipes-copied-files.md): A pipe held copies of what was spliced into it
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
@@ -752,6 +759,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [plugin-disables-basic-config](plugin-disables-basic-config.md): The plugin disabled `logging.basicConfig`
 - [plugin-drops-repeated-key](plugin-drops-repeated-key.md): Plugin drops repeated key
 - [plugin-lacks-cache](plugin-lacks-cache.md): pytest's cache fixture was missing
+- [plugin-mixed-part-loses-variable](plugin-mixed-part-loses-variable.md): A parameter from the clock and a variable lost the variable
 - [plugin-option-moves-rootdir](plugin-option-moves-rootdir.md): The binary's folder became pytest's rootdir
 - [plugin-parameter-differs-inside](plugin-parameter-differs-inside.md): A test ran with another parameter
 - [plugin-refuses-now-with-fixed-date](plugin-refuses-now-with-fixed-date.md): A parameter with `now()` and a fixed date failed its test
@@ -853,7 +861,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [repair-replaces-failures](repair-replaces-failures.md): A repair turned two failures into passes
-- [repair-revives-overruled-failure](repair-revives-overruled-failure.md): A repair brings an overruled failure back
+- [repair-revives-overruled-failure](repair-revives-overruled-failure.md): A repair brought an overruled failure back
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [replaced-copy-unseen](replaced-copy-unseen.md): A shelf missed a file that was moved over a copy
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
@@ -1244,6 +1252,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [waiting-corners](waiting-corners.md): Four more small answers of sockets were not Linux's
 - [waiting-poller-stopped](waiting-poller-stopped.md): A poller that only waited stopped the run, once its host was counted
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
+- [walker-hides-unpinned-folder](walker-hides-unpinned-folder.md): Another program's walk passed for a checker's
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
 - [watchdog-steps-odd-branches](watchdog-steps-odd-branches.md): The watchdog stepped far branches, and instructions that the translator refuses
 - [whiteout-undoes-file](whiteout-undoes-file.md): Whiteout undoes file
@@ -1267,6 +1276,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [worker-spoils-finished-run](worker-spoils-finished-run.md): A worker's fact made a finished run unfetchable
 - [worker-stands-in-for-daemon](worker-stands-in-for-daemon.md): A worker stood in for the master of a daemon
 - [worker-starts-slowly-behind-a-cut](worker-starts-slowly-behind-a-cut.md): A worker that started while it was cut off from the elected keeper waited 7 s for a job
+- [workers-share-no-ids](workers-share-no-ids.md): Workers on one machine took each other's process ids, and seeds were set aside
 - [working-relay-has-no-result](working-relay-has-no-result.md): A relay that worked between its polls could never pass
 - [wrapped-reports-unheard](wrapped-reports-unheard.md): Reports went unheard for what was around them
 - [wrapped-server-ignores-shutdown](wrapped-server-ignores-shutdown.md): A wrapped server that ignored its shutdown passed
@@ -1287,6 +1297,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
 - [xfail-without-test](xfail-without-test.md): Xfail without test
 - [yields-to-hung-node](yields-to-hung-node.md): A node went on standing aside for one whose disk hung
+- [zeros-are-not-resident](zeros-are-not-resident.md): Memory that was filled with zeros didn't count as resident
 - [zeros-stay-a-hole](zeros-stay-a-hole.md): A hole could stay a hole after a store of zeros
 - [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack
 - [zombie-files-differ](zombie-files-differ.md): Root could not open a zombie's `environ` or `auxv`

@@ -52,7 +52,7 @@ So a cache holds both kinds of block, and metering translates what it runs a sec
 | with the jump table indexed by the lowest bits, which aligned functions share | 1.05 | 1.03 | 1.02 |
 | with 4 branches in a block, not 16 | 1.01 | 1.01 | 1.00 |
 
-The branch `tried/translator-switches` has a switch for each. The real `ret` pops its address from the table of returns, and not from the guest's stack as in the prototype, where
+The commit `aa5b0e3e` has a switch for each. The real `ret` pops its address from the table of returns, and not from the guest's stack as in the prototype, where
 a return from a read-only stack would have faulted.
 
 A Tor is metered only while it makes its keys, and kept those blocks for good. Now a cache in which four fifths of the blocks count is dropped after 32 faults with no metering, and after
@@ -69,9 +69,9 @@ I had expected its early fork to leave some pages comparing themselves. No sampl
 | CPU, against none of it | Node.js | Java | Erlang | |
 |---|---|---|---|---|
 | a block's own branches linked at once | 1.00 | 0.99 | | kept, since it needs no exits for them |
-| blocks that run on past a jump to where a branch leads | 1.01 | 1.03 | | `tried/translator-longer-blocks` |
+| blocks that run on past a jump to where a branch leads | 1.01 | 1.03 | | `793aef42` |
 | a memo of the entries after syscalls | 1.00 | 1.01 | | the same. `Cache::find` was the shim's top symbol, but its misses only moved |
-| `loop` in place of `jrcxz`, so that a hit takes no branch: in landing pads | 1.00 | 1.01 | 1.00 | `tried/translator-branches-and-huge-pages`. It is slow on Intel's processors |
+| `loop` in place of `jrcxz`, so that a hit takes no branch: in landing pads | 1.00 | 1.01 | 1.00 | `c0e7fc05`. It is slow on Intel's processors |
 | the same in returns | 0.97 | 1.01 | 0.98 | the same |
 | each return written out in full | 0.98 | 1.01 | 1.01 | the same |
 | no store of the last branch's address | 0.96 | 1.00 | 0.99 | the same. A bad `ret` would fault at the wrong address |

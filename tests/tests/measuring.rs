@@ -1,7 +1,7 @@
 //! A host that comes near the limit of its work is run again alone, so that the run needn't begin again. The jobs are
 //! the steps of `scripted_job.c`.
 
-use tidelock_tests::Bench;
+use tidelock_tests::{Bench, alone};
 
 const BEGAN_AGAIN: &str = "began again";
 const COUNTED: &str = "is counted from";
@@ -58,4 +58,22 @@ for _ in range(6000): udp.sendto(bytes(1400), (peer, 1))",
     let flood = "  flood: { processes: [{ path: python3, args: -BS /scenario/flood.py }] }";
     bench.run(&scenario(102, flood), "run", "").expect(0).says(BEGAN_AGAIN).says(COUNTED);
     assert_eq!(measured_alone(&bench, "run"), 0);
+}
+
+/// `c3` reads the clock three times from one frame.
+#[test]
+fn a_step_that_its_thread_times_is_counted_at_exactly_its_own_lower_limit() {
+    const TURNS: u64 = (1 << 32) / 128;
+    let bench = Bench::with_program("scripted_job");
+    for (reads, turns, is_counted) in
+        [(3, TURNS - 4_000, false), (3, TURNS + 4_000, true), (2, TURNS + 4_000, false)]
+    {
+        let run = format!("run-{reads}-{turns}");
+        let scenario = alone("./scripted_job", &format!("c{reads} k{turns} o"));
+        let said = bench.run(&scenario, &run, "").expect(0).stderr;
+        assert_eq!(said.contains(COUNTED), is_counted, "{run}: {said}");
+        for options in ["--disturb", "--host host"] {
+            bench.tidelock(&format!("replay {run} {options}")).expect(0).says("identical");
+        }
+    }
 }

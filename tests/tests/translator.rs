@@ -56,3 +56,20 @@ fn a_store_to_code_costs_only_the_block_that_it_changes() {
         bench.tidelock("replay run --disturb --no-pack").expect(0).says("identical");
     }
 }
+
+/// The program's second round translates its 3,000 functions anew only if the cache has been dropped.
+#[test]
+fn stores_to_code_are_seen_after_a_cache_that_metering_has_filled_is_dropped() {
+    let bench = Bench::with_program("metered_then_lean");
+    for way in ["own", "alias"] {
+        let scenario = alone("./metered_then_lean", way);
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        let said = bench.run(&scenario, "run", "--no-pack").expect(0).stderr;
+        // A machine that stalls may have the run begin again, metered throughout.
+        let blocks = count(&bench, "translated_blocks");
+        assert!(blocks > 6000 || said.contains("began again"), "{way}: {blocks} blocks");
+        for options in ["--disturb --no-pack", "--pack"] {
+            bench.tidelock(&format!("replay run {options}")).expect(0).says("identical");
+        }
+    }
+}

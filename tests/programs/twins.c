@@ -1,5 +1,6 @@
 // Makes memory that is equal on every host, and checks every byte of it. The first argument says what:
 //   pages STEPS [forks]  changes a mapping and its own data in every way at random, with pauses between.
+//   code                 makes the mapping executable, once it has long been at rest.
 //   files                writes 2 MiB to a file, and reads them back.
 //   deletes              writes 250 files of text, and deletes each.
 //   burst                has 16 MiB in pipes for a moment.
@@ -124,6 +125,7 @@ static void burst(void) {
 
 int main(int argc, char **argv) {
     if (!strcmp(argv[1], "pages")) pages(atoi(argv[2]), argc > 3 && !strcmp(argv[3], "forks"));
+    if (!strcmp(argv[1], "code")) pages(0, 0), assert(!mprotect(map, PAGES * PAGE, PROT_READ | PROT_EXEC));
     if (!strcmp(argv[1], "files")) files();
     if (!strcmp(argv[1], "deletes")) deletes();
     if (!strcmp(argv[1], "burst")) burst();

@@ -166,6 +166,7 @@ fn pages_that_were_filled_with_zeros_are_resident_however_the_run_is_computed() 
     ];
     for (index, (scenario, options)) in ways.into_iter().enumerate() {
         let out = format!("run{index}");
+        bench.forget_metering();
         bench.run(scenario, &out, options).expect(0);
         assert_eq!(bench.digest(&out), bench.digest("plain"), "{options}");
     }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use tidelock_tests::circumstances::children_of;
-use tidelock_tests::{Bench, counted};
+use tidelock_tests::{Bench, binary, counted, execute};
 
 const MIB: u64 = 1 << 20;
 
@@ -66,6 +66,40 @@ fn a_heap_gives_back_the_pages_of_a_burst() {
 fn equal_files_leave_memory_even_with_room_to_spare() {
     let bytes = idle_bytes(100, "files");
     assert!(bytes < 40 * MIB, "{bytes}");
+}
+
+/// The disk has no room for even one copy of the file.
+#[test]
+fn equal_files_stay_in_memory_if_the_disk_is_nearly_full() {
+    let bench = Bench::with_program("twins");
+    bench.write("it.yaml", scenario(100, "files"));
+    let script = r#"mkdir small && mount -t tmpfs -o size=1m small small && mount --bind small /var/tmp || exit
+        "$0" run it.yaml --no-pack --workers 2 --digest-only --out small/run"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    execute(command.current_dir(bench.path(""))).expect(0);
+}
+
+/// A screen that crashed would be made again with translations, and `compiler` would then pass.
+#[test]
+fn a_screen_runs_code_from_equal_pages_though_the_disk_is_noexec() {
+    let bench = Bench::with_program("twins");
+    bench.compile("programs/compiler.c", &[]);
+    let last =
+        "last: { processes: [{ path: ./compiler, args: fail-in-place, start_time: 1 min }] }";
+    bench
+        .write("it.yaml", scenario(100, "code").replace("hosts: {", &format!("hosts: {{ {last},")));
+    let script = r#"mkdir .tidelock-disk && mount --bind .tidelock-disk .tidelock-disk || exit
+        mount -o remount,bind,noexec .tidelock-disk && export XDG_CACHE_HOME="$PWD/.tidelock-disk" || exit
+        "$0" sweep it.yaml --seeds 1 --no-pack --screen --store .tidelock-disk/store"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    let ended = execute(command.current_dir(bench.path("")));
+    if fs::read_to_string("/proc/cpuinfo").unwrap().contains(" cpuid_fault") {
+        ended.expect(1).says("unconfirmed: ").says("exited with 4");
+    } else {
+        ended.expect(0);
+    }
 }
 
 /// A pack merges nothing, and so is the reference.

@@ -75,8 +75,8 @@ impl fmt::Display for Change {
             ),
             Self::WatchFirstStores { host } => write!(
                 f,
-                "{host} lent a private page, or wrote to a file that it had mapped privately, \
-                 so its stores had to be watched"
+                "{host} lent a private page, wrote to a file that it had mapped privately, or \
+                 asked for the size of memory that it had zeroed, so its stores had to be watched"
             ),
             Self::StartNoHostEarly => write!(
                 f,

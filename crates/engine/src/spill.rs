@@ -11,7 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rangemap::RangeSet;
-use rustix::fs::{Access, FallocateFlags, access, fallocate, fstat, ftruncate, statfs};
+use rustix::fs::{
+    Access, FallocateFlags, StatVfs, StatVfsMountFlags, access, fallocate, fstat, fstatvfs,
+    ftruncate, statfs,
+};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::mailbox::{Mailbox, Setup};
@@ -32,9 +35,10 @@ const MACHINE_SHARE: u64 = 32;
 const TIGHTENING: u64 = 8;
 /// A host that spilled less at a time would do so for each page that it appends to.
 const MIN_SHARE_BYTES: u64 = 64 << 10;
-/// The most that the merge area holds, and how much of the disk it leaves for all else.
+/// The most that the merge area holds.
 const MERGE_AREA_BYTES: u64 = 16 << 30;
 const DISTURBED_MERGE_AREA_BYTES: u64 = 32 << 20;
+/// What keeping equal pages and files once leaves of the disk for all else.
 const SPARE_DISK_BYTES: u64 = 2 << 30;
 
 pub struct SpillFile {
@@ -141,18 +145,27 @@ impl SpillFile {
                 _ => return Err(damaged(name)),
             },
             Request::FindTwins => {
-                let may_grow = machine::free_bytes(self.file()) > SPARE_DISK_BYTES;
+                let may_grow = self.takes_equal_pages(setup);
                 let twins = self.twins(setup).find(host, &words(), may_grow);
                 result.extend(twins.into_iter().map(Twin::to_word));
             }
             Request::FindFile => {
                 let [hash] = words()[..] else { return Err(damaged(name)) };
-                result.push(self.twins(setup).is_common(host, hash).into());
+                let is_common = self.twins(setup).is_common(host, hash);
+                result.push((is_common && self.takes_equal_pages(setup)).into());
             }
         }
         let result = Vec::from_iter(result.into_iter().flat_map(u64::to_ne_bytes));
         assert!(mailbox.part.set(&result), "a result is no longer than its request");
         Ok(())
+    }
+
+    /// To keep what is equal once only saves memory, so it must never end a run. It would on a full disk, and on a
+    /// `noexec` one if the processor is to run the pages in place.
+    fn takes_equal_pages(&self, setup: &Setup) -> bool {
+        let is_noexec = |volume: StatVfs| volume.f_flag.contains(StatVfsMountFlags::NOEXEC);
+        let forbids_code = setup.runs_code_in_place && fstatvfs(self.file()).is_ok_and(is_noexec);
+        !forbids_code && machine::free_bytes(self.file()) > SPARE_DISK_BYTES
     }
 
     fn twins(&self, setup: &Setup) -> MappedMutexGuard<'_, Twins> {

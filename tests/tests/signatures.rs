@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use tidelock_tests::Bench;
+use tidelock_tests::{Bench, execute};
 
 /// Each way of dying is in a function of its own, which an optimiser inlines.
 const PROGRAM: &str = r#"
@@ -99,4 +99,52 @@ fn a_historys_signatures_name_its_anomalies_and_the_first_hides_no_other() {
         ["missing value", "stale read", "read of an unwritten value"]
             .map(|name| format!("check `kept`: {name}"))
     );
+}
+
+/// Builds the `source` as `db` by this `command`, in a `folder`. Returns how its ways `a` and `b` fail.
+fn two_ways(bench: &Bench, folder: &str, command: &str, source: &str) -> [String; 2] {
+    let (mut words, folder) = (command.split(' '), bench.path(folder));
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join(words.clone().next_back().unwrap()), source).unwrap();
+    let mut compiler = Command::new(words.next().unwrap());
+    execute(compiler.args(words).env("CGO_ENABLED", "0").current_dir(&folder)).expect(0);
+    std::fs::rename(folder.join("db"), bench.path("db")).unwrap();
+    ["a", "b"].map(|way| signatures(bench, &format!("{{ path: ./db, args: {way} }}"), "").remove(0))
+}
+
+#[test]
+fn a_crash_in_a_standard_library_is_named_by_its_caller() {
+    let bench = Bench::default();
+    let rust = r#"fn apply() { std::process::abort() }
+        fn elect() { std::process::abort() }
+        fn main() { if std::env::args().any(|word| word == "a") { apply() } else { elect() } }"#;
+    assert_eq!(
+        two_ways(&bench, "rust", "rustc db.rs", rust),
+        ["apply", "elect"]
+            .map(|name| format!("h/db: killed by SIGABRT in db::{name} (db), calling abort"))
+    );
+    let cpp = "#include <vector>
+        std::vector<int> *volatile nothing;
+        int apply() { return nothing->size(); }
+        int elect() { return nothing->size(); }
+        int main(int, char **words) { return *words[1] == 'a' ? apply() : elect(); }";
+    assert_eq!(
+        two_ways(&bench, "cpp", "c++ -o db db.cpp", cpp),
+        ["apply", "elect"].map(|name| format!("h/db: killed by SIGSEGV in {name}() (db), reading"))
+    );
+}
+
+#[test]
+fn a_panic_of_go_is_named_by_the_programs_function_wherever_that_was_built() {
+    let bench = Bench::default();
+    let go = r#"package main
+        import ("os"; "strings")
+        var nothing *strings.Builder
+        func apply() { nothing.WriteString("a") }
+        func elect() { nothing.WriteString("b") }
+        func main() { if os.Args[1] == "a" { apply() } else { elect() } }"#;
+    let first = two_ways(&bench, "here", "go build db.go", go);
+    assert!(first[0].ends_with("(db.go, in main.apply)"), "{first:#?}");
+    assert!(first[1].ends_with("(db.go, in main.elect)"), "{first:#?}");
+    assert_eq!(two_ways(&bench, "there", "go build -trimpath db.go", go), first);
 }

@@ -189,9 +189,9 @@ pub fn describe_report(report: &Report) -> String {
     describe_line(&report.gist) + &place.unwrap_or_default()
 }
 
-/// The innermost frame that is in a file, and not in a runtime library. A handler that raises a
+/// The frames that are in a file, and not in a runtime library, the innermost first. A handler that raises a
 /// fault's signal again is the same for all faults, so its frames don't count.
-pub fn own_frame(backtrace: &str) -> Option<&str> {
+pub fn own_frames(backtrace: &str) -> Vec<&str> {
     static FOREIGN: LazyLock<RegexSet> = LazyLock::new(|| {
         let libraries =
             r"/(ld|lib(c|m|pthread|gcc_s|(std)?c\+\+(abi)?|unwind|[atlm]san|ubsan))[-.][^/]*$";
@@ -199,9 +199,10 @@ pub fn own_frame(backtrace: &str) -> Option<&str> {
     });
     let frames: Vec<&str> = backtrace.lines().collect();
     let fault = frames.iter().rposition(|frame| frame.ends_with(FAULTED_HERE)).unwrap_or(0);
-    let mut frames = frames[fault..].iter().map(|frame| frame.trim_end_matches(FAULTED_HERE));
+    let frames = frames[fault..].iter().map(|frame| frame.trim_end_matches(FAULTED_HERE));
     let in_a_file = frames.clone().find(|frame| !frame.starts_with("0x"));
-    frames.find(|frame| !FOREIGN.is_match(frame)).or(in_a_file)
+    let own = Vec::from_iter(frames.filter(|frame| !FOREIGN.is_match(frame)));
+    if own.is_empty() { Vec::from_iter(in_a_file) } else { own }
 }
 
 #[cfg(test)]

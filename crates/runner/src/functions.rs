@@ -30,9 +30,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Result;
 use crate::checks::excerpt;
 
-/// Inlined functions of the standard libraries say nothing of which bug it is.
-const STANDARD: [&str; 8] =
-    ["core::", "std::", "alloc::", "<core::", "<std::", "<alloc::", "__", "_mm"];
 /// A compressed section that claims to grow by more than this is not unpacked.
 const MAX_COMPRESSION: u64 = 100;
 
@@ -57,28 +54,41 @@ impl<'a> Functions<'a> {
         Self { inputs, source, known: RefCell::default() }
     }
 
-    /// Returns words such as `in append (db), calling abort` for a `frame` such as `/scenario/db+0x12a6`. They are
-    /// `at` that frame if its file is none of the run's inputs, or has no function there.
-    pub fn describe(&self, plan: &HostPlan, frame: &str) -> Result<String> {
-        let unnamed = || Ok(format!("at {frame}"));
-        let Some((path, address)) = frame.rsplit_once("+0x") else { return unnamed() };
+    /// Returns words such as `in append (db), calling abort` for `frames` such as `/scenario/db+0x12a6`, the innermost
+    /// first. A standard library's function counts as if it were inlined into its caller.
+    pub fn describe(&self, plan: &HostPlan, frames: &[&str]) -> Result<Option<String>> {
+        let Some(&(mut frame)) = frames.first() else { return Ok(None) };
+        let Some(Place { mut function, activity }) = self.place_of(plan, frame)? else {
+            return Ok(Some(format!("at {frame}")));
+        };
+        for &caller in frames {
+            let Some(place) = self.place_of(plan, caller)? else { break };
+            if !is_standard(&place.function) {
+                (frame, function) = (caller, place.function);
+                break;
+            }
+        }
+        // The name of a library or of a test often has a version or a hash.
+        let path = frame.rsplit_once("+0x").map_or(frame, |(path, _)| path);
+        let file = without_numbers(path.rsplit('/').next().unwrap_or(path));
+        let activity = activity.map(|activity| format!(", {}", excerpt(&activity)));
+        Ok(Some(format!("in {} ({file}){}", excerpt(&function), activity.unwrap_or_default())))
+    }
+
+    /// Returns `None` if the file of the `frame` is none of the run's inputs, or has no function there.
+    fn place_of(&self, plan: &HostPlan, frame: &str) -> Result<Option<Place>> {
+        let Some((path, address)) = frame.rsplit_once("+0x") else { return Ok(None) };
         let (Ok(address), Some((input, hash))) =
             (u64::from_str_radix(address, 16), self.input_at(plan, path))
         else {
-            return unnamed();
+            return Ok(None);
         };
-        let mut known = self.known.borrow_mut();
-        let place = match known.entry((hash, address)) {
-            Entry::Occupied(entry) => entry.into_mut(),
+        Ok(match self.known.borrow_mut().entry((hash, address)) {
+            Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => {
-                entry.insert(place_in(&self.source.read(&input, hash)?, address))
+                entry.insert(place_in(&self.source.read(&input, hash)?, address)).clone()
             }
-        };
-        let Some(Place { function, activity }) = place else { return unnamed() };
-        // The name of a library or of a test often has a version or a hash.
-        let file = without_numbers(path.rsplit('/').next().unwrap_or(path));
-        let activity = activity.as_ref().map(|activity| format!(", {}", excerpt(activity)));
-        Ok(format!("in {} ({file}){}", excerpt(function), activity.unwrap_or_default()))
+        })
     }
 
     /// Only a file whose content the run lists will do, since a replay has no other.
@@ -91,6 +101,15 @@ impl<'a> Functions<'a> {
             _ => None,
         }
     }
+}
+
+/// A function of Rust's or C++'s standard library says nothing of which bug it is.
+fn is_standard(function: &str) -> bool {
+    static STANDARD: LazyLock<Regex> = LazyLock::new(|| {
+        // Before the namespace may come what a template returns, or the type that has a trait.
+        Regex::new(r"^(\w+[*&]* |<+(\w as )?)?(core|std|alloc)::|^__|^_mm").expect("valid")
+    });
+    STANDARD.is_match(function)
 }
 
 fn place_in(file: &[u8], address: u64) -> Option<Place> {
@@ -138,7 +157,7 @@ fn inlined_at(elf: &Elf<'_>, address: u64) -> Option<String> {
     let mut frames = context.find_frames(address).skip_all_loads().ok()?;
     while let Some(frame) = frames.next().ok()? {
         let name = plain_name(&frame.function?.raw_name().ok()?);
-        if !STANDARD.iter().any(|start| name.starts_with(start)) {
+        if !is_standard(&name) {
             return Some(name);
         }
     }

@@ -136,9 +136,9 @@ fn describe_end(
 
     let service = cause::service_name(&contract.plan.name, &end.program);
     let mut signature = format!("{service}: {}", FinalState::from(end.status));
-    if let Some(frame) = cause::own_frame(&end.backtrace) {
-        write!(signature, " {}", contract.functions.describe(contract.plan, frame)?).ok();
-    }
+    let function =
+        contract.functions.describe(contract.plan, &cause::own_frames(&end.backtrace))?;
+    signature.extend(function.map(|function| format!(" {function}")));
     signature.extend(reason.map(|reason| format!(": {reason}")));
 
     let mut text = headline(bad);

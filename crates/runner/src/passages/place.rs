@@ -27,7 +27,7 @@ impl SourcePlace {
         static PATTERNS: LazyLock<[Regex; 3]> = LazyLock::new(|| {
             let own = r"panicked at (\S+:\d+)|(\S+:\d+): (?:(.*): Assertion|runtime error)";
             let of_python = r#"^[ |]*File ((".*"), line \d+)(, in .*)?"#;
-            let after = r"^\s+at (.*?)(?: \{)?$|^\t(/\S+\.go:\d+)";
+            let after = r"^\s+at (.*?)(?: \{)?$|^\t(\S+\.go:\d+)";
             [own, of_python, after].map(compile)
         });
         let [own, of_python, after] = &*PATTERNS;
@@ -47,9 +47,10 @@ impl SourcePlace {
         };
         let later_frame = |frame: usize| {
             let found = after.captures(lines[frame])?;
-            // Go names the function, with its arguments, on the line above.
-            let function = found.get(2).and_then(|_| Some(lines[frame - 1].rsplit_once('(')?.0));
-            Some(Self::new(found.get(1).or(found.get(2))?.as_str(), function))
+            match found.get(2) {
+                Some(exact) => Self::in_go(exact.as_str(), lines[frame - 1]),
+                None => Some(Self::new(&found[1], None)),
+            }
         };
         let mut earlier = (0..number).rev().take_while(|&frame| is_indented(lines[frame]));
         let mut later = (number + 1..lines.len()).filter_map(later_frame);
@@ -69,6 +70,20 @@ impl SourcePlace {
         Self { exact: exact.into(), lasting }
     }
 
+    /// Go names the function, with its package and its arguments, on the line `above`. The file's folder is that of
+    /// one build. Returns `None` for a frame of the standard library.
+    fn in_go(exact: &str, above: &str) -> Option<Self> {
+        static STANDARD: LazyLock<Regex> = LazyLock::new(|| {
+            let packages = "archive|bufio|bytes|cmp|compress|container|context|crypto|database/sql|encoding|errors|fmt|\
+                hash|html|internal|io|iter|log|maps|math|mime|net|os|path|reflect|regexp|runtime|slices|sort|strconv|\
+                strings|sync|syscall|testing|text|time|unicode";
+            compile(&format!(r"^(created by )?(panic\(|({packages})[./])"))
+        });
+        let function = above.rsplit_once('(').map(|(function, _)| function);
+        let lasting = Self::new(exact.rsplit('/').next()?, function).lasting;
+        (!STANDARD.is_match(above)).then(|| Self { exact: exact.into(), lasting })
+    }
+
     fn is_foreign(&self) -> bool {
         ["java.", "jdk."].iter().any(|start| self.exact.starts_with(start))
             || ["node:", "/src/runtime/", "/src/net/http/"]
@@ -84,7 +99,7 @@ fn a_place_lasts_without_the_number_of_its_line() {
         ("thread 'a' panicked at src/a.rs:3:5:", 0, "src/a.rs:3:5", "src/a.rs:N:5"),
         ("AssertionError\n\tat A.work(A.java:9)", 0, "A.work(A.java:9)", "A.work(A.java)"),
         ("TypeError: a\n    at f (/a.js:7:2)", 0, "f (/a.js:7:2)", "f (/a.js:N:2)"),
-        ("panic: a\nmain.(*L).f(0x1)\n\t/a.go:3 +0x1", 0, "/a.go:3", "/a.go, in main.(*L).f"),
+        ("panic: a\nmain.(*L).f(0x1)\n\t/a.go:3 +0x1", 0, "/a.go:3", "a.go, in main.(*L).f"),
         (
             "  File \"a.py\", line 4, in f\n    assert a\n    ^^^\nAssertionError",
             3,

@@ -144,3 +144,31 @@ fn a_fault_that_never_strikes_is_known_only_by_name() {
     bench.tidelock("known add known.yaml idle.st --failure strikes").expect(0).says("1 added");
     hunt(&bench, "idle", "--runs 2 --known known.yaml").expect(0);
 }
+
+#[test]
+fn a_check_that_is_known_to_be_undecided_at_times_must_be_decided_by_some_run() {
+    let bench = Bench::default();
+    bench.write("known.yaml", "- signature: check `kept` could not be decided");
+    bench.write(
+        "client.pl",
+        r#"print qq(history: {"type": "$_", "f": "read", "value": null}\n) for "invoke", rand() < $ARGV[0] ? "ok" : "fail""#,
+    );
+    let night = |share: &str| {
+        let client =
+            format!("{{ path: perl, args: [-e, '$| = 1; do q(/scenario/client.pl)', '{share}'] }}");
+        bench.write(
+            &format!("{share}.yaml"),
+            format!(
+                "general: {{ stop_time: 5s }}\nhosts: {{ client: {{ processes: [{client}] }} }}\n\
+                 checks: [{{ history: linearizable, name: kept }}]"
+            ),
+        );
+        hunt(&bench, share, "--runs 12 --known known.yaml --junit night.xml")
+    };
+    night("0.5").expect(0).says("failures: 0 new, 1 ongoing");
+    night("0").expect(1).says("new: not met: check `kept` has an answer");
+    assert!(fs::read_to_string(bench.path("night.xml")).unwrap().contains(r#"failures="1""#));
+    bench.tidelock("results 0.st --known 0.5.st").expect(1);
+    bench.tidelock("known add known.yaml 0.st --failure answer").expect(0);
+    bench.tidelock("results 0.st --known known.yaml").expect(0);
+}

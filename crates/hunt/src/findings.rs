@@ -21,7 +21,10 @@ use crate::verdicts;
 use crate::{Known, Status};
 
 /// The status of a failure that a screen has had, and the exact run of its seed has not.
-const UNCONFIRMED: &str = "unconfirmed";
+pub const UNCONFIRMED: &str = "unconfirmed";
+
+/// How the signature of a doubt ends.
+const UNDECIDED: &str = " could not be decided";
 
 /// One word for where a seed stands.
 pub fn status(state: &State) -> &'static str {
@@ -322,9 +325,17 @@ impl Unmet {
     /// `is_partial` if some runs were left out of `histories`.
     pub fn of(histories: impl Iterator<Item = impl Borrow<History>>, is_partial: bool) -> Self {
         let (mut is_met, mut is_undecided) = (BTreeMap::<String, bool>::new(), is_partial);
+        // The checks that no result so far has decided. If that is known of a few runs, it must not excuse them all.
+        let mut open_checks = None::<Vec<String>>;
         for history in histories {
             let results = results(&history.borrow().state());
             is_undecided |= results.is_empty();
+            for RunResult { failures, .. } in &results {
+                let open = open_checks.get_or_insert_with(|| failures.clone());
+                open.retain(|signature| {
+                    undecided_check(signature).is_some() && failures.contains(signature)
+                });
+            }
             for (name, met) in results.iter().flat_map(|result| &result.sometimes) {
                 match is_met.get_mut(name) {
                     Some(is_met) => *is_met |= met,
@@ -333,7 +344,10 @@ impl Unmet {
             }
         }
         is_met.retain(|_, is_met| !*is_met);
-        Self { names: is_met.into_keys().collect(), is_undecided }
+        let open_checks =
+            open_checks.iter().flatten().filter_map(|signature| undecided_check(signature));
+        let claims = open_checks.map(|check| format!("{check} has an answer"));
+        Self { names: is_met.into_keys().chain(claims).collect(), is_undecided }
     }
 
     pub fn is_failure(&self) -> bool {
@@ -371,6 +385,11 @@ impl Unmet {
             (false, None) => format!("failed: no {noun} met the assertion {name:?}"),
         }
     }
+}
+
+/// Returns words such as ``check `fresh` `` if the `signature` says that this check could not be decided.
+fn undecided_check(signature: &str) -> Option<&str> {
+    signature.strip_suffix(UNDECIDED).filter(|check| check.starts_with("check `"))
 }
 
 pub fn totals(histories: impl Iterator<Item = impl Borrow<History>>) -> String {

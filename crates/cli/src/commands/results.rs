@@ -95,7 +95,7 @@ impl Results {
         let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
         unmet.lines().for_each(note);
         if known.is_some() && !self.failures {
-            note(triage.comparison().trim_end());
+            triage.comparison().lines().for_each(note);
         }
         note(findings::totals(findings::with_pending(&survey, &requested)));
         let mut exit = Exit::Passed;

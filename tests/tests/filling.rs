@@ -84,16 +84,14 @@ fn what_only_a_pack_does_is_never_a_result() {
 
     let exits_packed = lodgers(&[(1, "rest"), (1, "file stray")]);
     let ended = exits_packed.tidelock(&format!("{sweep} --screen")).expect(1).says("SIGSEGV");
-    for line in ended.stdout.lines().filter(|line| line.contains("exited with")) {
+    let said = ended.stdout.lines().chain(ended.stderr.lines());
+    for line in said.filter(|line| line.contains("exited with")) {
         assert!(line.starts_with("unconfirmed: "), "{line}");
     }
     ended.says("unconfirmed: b/lodger: exited with");
-    assert!(
-        !exits_packed
-            .tidelock("results store --json")
-            .stdout
-            .contains(r#""failures":["b/lodger: exited"#)
-    );
+    let results = by_seed(&exits_packed.tidelock("results store --json"));
+    assert_eq!(results.len(), 3);
+    assert!(results.values().all(|line| !line["failures"].to_string().contains("exited with")));
 }
 
 #[test]

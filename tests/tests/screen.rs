@@ -108,11 +108,36 @@ fn a_failure_that_only_a_screen_has_is_listed_and_is_no_pass() {
         ended.expect(1).says(STOPS).says("unconfirmed: ").says("exited with 3");
         bench.tidelock(&format!("{command} --junit report.xml")).expect(1).says("unconfirmed: ");
         let report = std::fs::read_to_string(bench.path("report.xml")).unwrap();
-        assert!(report.contains("exited with 3"), "{report}");
+        // A case of its own, since that of a known failure with the same signature is skipped.
+        assert!(
+            report.contains(r#" name="unconfirmed: host/compiler: exited with 3""#),
+            "{report}"
+        );
     }
     assert!(failures(&bench, "swept").is_empty());
     let lines = all_seeds(&bench, "swept");
     assert_eq!(lines.values().any(|line| line["unconfirmed"].is_array()), runs_in_place());
+}
+
+#[test]
+fn a_screens_failure_outlasts_an_exact_run_that_gives_no_result() {
+    let sweep = |steps: &str| {
+        let bench = Bench::with_program("compiler");
+        // The checker can't be started at its second turn, which is that of the exact run.
+        let (first, second) = (bench.path("first"), bench.path("second"));
+        let script = format!("mkdir {first:?} || ! mkdir {second:?} || exit 127");
+        let checks = json!([{ "name": "any", "run": ["sh", "-c", script] }]);
+        bench.write("s.yaml", format!("{}checks: {checks}", alone("./compiler", steps)));
+        let ended = bench.tidelock("sweep s.yaml --seeds 1 --store store --screen --jobs 1");
+        assert!(second.exists() || !runs_in_place());
+        ended
+    };
+    if runs_in_place() {
+        sweep("fail-in-place").expect(1).says("unconfirmed: host/compiler: exited with 4");
+    }
+    let confirmed = sweep("sleep fail-if-late").expect(1).says("exited with 5");
+    let said = confirmed.stdout + &confirmed.stderr;
+    assert!(!said.contains("unconfirmed") && !said.contains(STOPS), "{said}");
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub enum Event {
 pub struct Disagreement {
     /// If not, they have differed only in their verdicts, or the screen had no digest.
     pub has_other_digest: bool,
-    /// The signatures that only the screen had.
+    /// The signatures that only the screen had. If the exact run gave no result, a later one may still have them.
     pub failures: Vec<String>,
 }
 

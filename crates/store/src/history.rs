@@ -232,14 +232,21 @@ impl History {
         })
     }
 
-    /// How a screen has differed from its exact run, if one has.
+    /// How a screen has differed from its exact run, if one has. Its failures show that only once a result lacks them.
     pub fn disagreement(&self) -> Option<&Disagreement> {
-        self.disagreements().next()
+        self.disagreements().find(|Disagreement { has_other_digest, failures }| {
+            let is_refuted =
+                || self.results().next().is_some() && !self.unconfirmed_failures().is_empty();
+            *has_other_digest || failures.is_empty() || is_refuted()
+        })
     }
 
-    /// The signatures that a screen has had, and its exact run has not.
+    /// The signatures that a screen has had, and no exact run has.
     pub fn unconfirmed_failures(&self) -> BTreeSet<&String> {
-        self.disagreements().flat_map(|disagreement| &disagreement.failures).collect()
+        let of_screens = self.disagreements().flat_map(|disagreement| &disagreement.failures);
+        of_screens
+            .filter(|failure| !self.results().any(|result| result.failures.contains(failure)))
+            .collect()
     }
 
     pub fn was_rerun(&self) -> bool {

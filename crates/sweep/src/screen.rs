@@ -12,7 +12,7 @@ use tracing::{info, warn};
 use crate::attempt::{Disagreement, Event};
 use crate::blame::{Made, Making, discard, move_run};
 use crate::simulator::{Ending, Keep, Manner};
-use crate::{Result, Runner, blocking};
+use crate::{Result, RunName, Runner, blocking};
 
 impl Runner {
     /// Returns the manifest of the run that it leaves at `out`, or else why there is none.
@@ -67,9 +67,24 @@ impl Runner {
                 discard(out).await?;
                 return move_run(&aside, out).map(|()| Ok(screen));
             }
+        } else {
+            self.keep_failures_of(&screen, run).await?;
         }
         discard(&aside).await?;
         Ok(made)
+    }
+
+    /// For a `screen` whose exact run has given no result. The next try may pass, so its failures count as unconfirmed
+    /// until an exact run has them. A checker's are left out, since the machine's trouble may have caused them.
+    async fn keep_failures_of(&self, screen: &Manifest, run: &RunName) -> Result<()> {
+        let (mut failures, checkers) =
+            (screen.verdict.signatures(), self.checker_signatures().await?);
+        failures.retain(|failure| !checkers.contains(failure));
+        if !failures.is_empty() {
+            let disagreement = Disagreement { has_other_digest: false, failures };
+            self.sweep.add_event(run, Event::Disagreed(disagreement)).await?;
+        }
+        Ok(())
     }
 
     async fn make_as(&self, making: Making<'_>, manner: Manner) -> Result<Made> {

@@ -138,6 +138,9 @@ fn failures(
     let mut groups = BTreeMap::<String, (&str, Vec<u64>, Vec<String>)>::new();
     for run in runs() {
         for (status, cause) in findings::troubles(&run, policy) {
+            // Other runs may have it as a known failure, which is skipped.
+            let cause =
+                if status == findings::UNCONFIRMED { format!("{status}: {cause}") } else { cause };
             let (_, seeds, commands) =
                 groups.entry(cause).or_insert((status, Vec::new(), Vec::new()));
             seeds.push(run.name.seed);

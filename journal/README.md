@@ -113,6 +113,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A service has one life cycle](one-life-cycle.md): when a start ends, who gets a signal, and what becomes of the rest of its family.
 - [Pods](pods.md): Services, probes and roots, by the rules of their platforms.
 - [Known failures](known-failures.md): what names a failure through a rebuild, and how none hides another.
+- [Two nights](two-nights.md): what a report could and could not tell, and what hid a new bug.
 - [The runs that a hunt owes](owed-runs.md): where a chosen run is recorded, and when to stop choosing.
 - [Futures by strikes](futures-by-strikes.md): how `explain` leaves out a fault, whatever set it off.
 

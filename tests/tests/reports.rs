@@ -99,7 +99,7 @@ fn go() {
             ("./fail map", &["assignment to entry in nil map"]),
             ("./fail convert", &["interface conversion: "]),
             ("./fail format", &["two leaders"]),
-            ("./fail serve", &["stale term (/"]),
+            ("./fail serve", &["stale term (fail.go, in main."]),
             ("./fail refused", &[]),
         ],
     );

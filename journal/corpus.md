@@ -27,6 +27,32 @@ A sweep reuses its processes, so its seeds should cost less than these.
 **Lost: nearly four core-hours.** The first full measurement printed only at its end, and ran into a time limit. Now `--log` keeps each trial
 as it ends, and the trials go round the bugs in turn.
 
+## Four dear bugs
+
+**The problem.** Most held-out bugs cost chaos a few core-seconds, so they can't show whether a wider chaos finds deeper ones. We wanted four more
+from public reports, each dearer than 50 core-seconds at `2d8b375`. This entry leaves out how they work, so that whoever changes chaos can read it.
+
+**Models, not releases.** All four are C programs of ours, with the reported mistake and a switch that mends it. We tried no released program: at
+a core-second or more for a seed, our budget of some 4,000 would have given hardly a find. They were written without reading chaos's code, manual or
+planned design, though we knew in two sentences which kinds of seed were proposed. We chose one report each from four kinds of system.
+
+**They were made dear on purpose.** The first versions were too cheap, or too rare to show at all. We changed each model or its workload until the
+old chaos's cost was over 50, and then measured on seeds that no earlier version had run.
+
+| bug | earlier versions: finds in core-s | last version | its first seeds |
+|---|---|---|---|
+| model-etcd | 8 in 64, then 3 in 217 | 3 in 450 | 2,000,001 |
+| model-kafka | 10 in 8, 3 in 50, then 10 in 520 | 5 in 324 | 3,000,001 and 4,000,001 |
+| model-redpanda | 0 in 50, 5 in 120, then 6 in 400 | 3 in 330 | 3,000,001 and 4,000,001 |
+| model-rocksdb | 7 in 57, then 6 in 120 | 6 in 401 | 1,000,001 |
+
+The cost is `wait4`'s for `tidelock run --workers 1`, as in `cargo xtask corpus`, with a load average near 290 on 32 cores. No run failed in another way, and
+20 plain seeds of each passed. We didn't measure what the hand-written faults find.
+
+**What the figures can't say.** With three to six finds, no cost is shown to be over 50 with 95% confidence. We also stopped changing a model when
+its figure was high enough, which favours high figures, and a quieter machine will give lower ones. So measure the old chaos again, on new seeds and in turn with the
+new one, and don't take these figures as the baseline.
+
 ## Bugs that we weren't looking for
 
 While reproducing PySyncObj's known bugs in 0.3.11, we ran the same three members on 0.3.17, the latest release, with random partitions, pauses

@@ -250,6 +250,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [encoded-prefixes-collide](encoded-prefixes-collide.md): The prefixes `a b` and `a%20b` were one store
 - [env-file-differs](env-file-differs.md): Files of variables were read otherwise than by Compose
 - [env-files-unchained](env-files-unchained.md): A service's later `env_file` didn't see the variables of an earlier one
+- [equal-files-filled-the-disk](equal-files-filled-the-disk.md): Keeping equal files once ended a run on a nearly full disk
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
 - [error-queue-lacks-messages](error-queue-lacks-messages.md): The error queue gave no time, address or hop limit
@@ -499,6 +500,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-helper-blamed-under-chaos](killed-helper-blamed-under-chaos.md): A helper that was slow to obey was blamed
 - [killed-pull-leaves-draft](killed-pull-leaves-draft.md): Killed pull leaves draft
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
+- [known-doubt-excuses-every-run](known-doubt-excuses-every-run.md): A server that answered no read passed the night
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [known-issues-empty](known-issues-empty.md): The known issues list nothing
 - [kubelet-differs](kubelet-differs.md): Four pods passed that fail under the kubelet
@@ -540,6 +542,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lent-page-untouched](lent-page-untouched.md): The reader of a pipe saw a store into a page that was untouched when `vmsplice` lent it
 - [libraft-not-blamed-falsely](libraft-not-blamed-falsely.md): Three kinds of libraft's failures might have been false blames: they are its own (K31)
 - [library-forges-line](library-forges-line.md): A newline in a name that gdb took from a process's memory forged a line
+- [library-frame-names-crash](library-frame-names-crash.md): Crashes in a standard library shared one signature
 - [library-report-passes](library-report-passes.md): A defect passed if a library that we didn't know printed it and went on
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
@@ -923,9 +926,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
 - [scattered-stores-pass-disk-size](scattered-stores-pass-disk-size.md): Scattered stores outgrew the disk, and passed
 - [scattered-zeros-take-no-room](scattered-zeros-take-no-room.md): Zeros that a scattered loop stored took no room
+- [screen-crashed-on-merged-pages](screen-crashed-on-merged-pages.md): A screen crashed on merged pages, if the disk was `noexec`
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [screened-seed-never-rerun](screened-seed-never-rerun.md): A higher `--rerun-percent` passed over seeds that had kept no trace
 - [screened-seed-waits-unseen](screened-seed-waits-unseen.md): A screened seed that waited for a file was run without end
+- [screens-failure-lost-to-a-second-try](screens-failure-lost-to-a-second-try.md): A screen's failure was lost if its exact run gave no result
 - [script-allowance-covers-any-daemon](script-allowance-covers-any-daemon.md): A script's allowance covered any daemon
 - [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy

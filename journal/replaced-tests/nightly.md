@@ -14,3 +14,5 @@ Checked by an independent test of nightly hunts. No case that had to fail passes
 | the known bug `screen-hides-wild-pointer` | adds `--rerun-percent 0` | Right: its seed is now checked, and the bug is left for seeds outside the sample |
 | `room.c` | a second commit before the count | As strict. Both sides make the same calls, and each count is still compared |
 | `examples` | three tests for each example | As strict: the same commands and expectations |
+
+The four expectations that this test changed itself (`reports::go`, the test in `place.rs`, the screen's JUnit case and `filling`), and the hint that `host_figures` now forgets, were read by somebody who didn't write them. Each is as strict as before, or stricter.

@@ -20,6 +20,7 @@ class Holdings:
     def __init__(self, of):
         self.of, self.copies, self.runs_in, self.results, self.continues = of, {}, {}, {}, {}
         self.deletions, self.losses, self.harms, self.copies_of = {}, defaultdict(list), defaultdict(list), defaultdict(list)
+        self.dooms = {doom["store"]: doom["not_before"] for doom in of["doom"]}
         self.reads_began: dict[str, list[float]] = defaultdict(list)
         for event in sorted(of["facts"], key=lambda event: event["began"]):
             self.reads_began[event["store"]].append(event["began"])
@@ -70,7 +71,9 @@ class Holdings:
         return times[later] if later < len(times) else FOREVER
 
     def was_deleted(self, copy, event):
-        """Whether the ledger may have ordered that before `event` ended. A later order excuses nothing."""
+        """Whether the ledger may have ordered that before `event` ended, or the check had let its store go. A later order excuses nothing."""
+        if self.dooms.get(copy["store"], FOREVER) < event["ended"]:
+            return True
         return copy["copy"] in self.deletions and self.deletions[copy["copy"]]["seen"] <= self.seen_by(copy["store"], event)
 
     def mended(self, after):

@@ -92,10 +92,10 @@ class ContentFaults(Faults):
     def submit(self, step, scenario, store, *words, **how):
         return self.step(step, "sweep", scenario, "--seeds", f"1..{SEEDS[-1]}", "--jobs", 1, "--store", *store, *words, **how)
 
-    def list(self, store, plain):
+    def list_digests(self, store, plain, **how):
         digests = lambda event: {str(it["seed"]): it["digest"] for it in map(json.loads, event["out"].splitlines())}
         self.step("list", "results", *store, "--json", read=lambda event: {"digests": digests(event), "plain": plain},
-                  is_sound=lambda event: "is lost" not in event["err"])
+                  is_sound=lambda event: "is lost" not in event["err"], **how)
 
     def verify_sound(self, store):
         is_harm = lambda line: re.search("is lost|the (copy|blob) .*(is missing|checksum)|has not been merged|and \\d+ more", line)
@@ -110,12 +110,12 @@ class ContentFaults(Faults):
         (self.scenario, plain), store = self.edition(), self.new_store()
         if self.store:
             self.submit("sweep other files", self.scenario, self.store)
-            self.list(self.store, self.plain)
+            self.list_digests(self.store, self.plain)
         self.store, self.plain = store, plain
         shutil.rmtree(self.folder, ignore_errors=True)
         for store in self.store, [self.folder]:
             self.submit("sweep anew", self.scenario, store)
-            self.list(store, self.plain)
+            self.list_digests(store, self.plain)
 
     def wipe(self):
         """The workers run on, and have no receipts."""
@@ -136,7 +136,7 @@ class ContentFaults(Faults):
             for store, text in zip(stores, texts):
                 scenario, plain = self.edition(text=text)
                 self.submit("sweep anew", scenario, store, node=user)
-                self.list(store, plain)
+                self.list_digests(store, plain)
         for store in stores:
             self.step("ask a divided store", "results", *store, node=users[0])
             self.step("ask a divided store", "sweep", "--store", *store, node=users[0])
@@ -151,7 +151,7 @@ class ContentFaults(Faults):
         self.record.add("race", exits=[event["exit"] for event in events], said=[event["err"][-300:] for event in events])
         for (_, plain), event in zip(rivals, events):
             if event["exit"] == 0:
-                self.list(store, plain)
+                self.list_digests(store, plain)
 
     def expire(self, store):
         self.users.witness.expiring.add(store[0])
@@ -215,7 +215,7 @@ class ContentFaults(Faults):
                 self.step("list without a beginning", "results", *store, "--json", "--all", read=lambda event: {"digests": states(event), "plain": lost})
                 self.step("verify without a beginning", "verify", *store)
             self.fleet.demand_recovery()
-            self.list(store, plain)
+            self.list_digests(store, plain)
             self.fetch_forks(store, plain)
             self.verify_sound(store)
 
@@ -261,7 +261,7 @@ class ContentFaults(Faults):
             self.fleet.mended_harms = self.fleet.harms
             self.submit("sweep with a spoilt mirror", scenario, store)
         self.record.add("mirror", refusals=refusals() - before)
-        self.list(store, plain)
+        self.list_digests(store, plain)
 
     def content_copied(self):
         copy = shutil.copytree(self.folder, self.folder.with_name("copy.store"), symlinks=True)
@@ -283,7 +283,7 @@ class ContentFaults(Faults):
         was_mended = lambda event: {"was_mended": event["exit"] == 0 and all(others - blobs for others in runs().values())}
         self.step("verify a damaged store", "verify", *self.store, read=was_mended)
         self.submit("repair", self.scenario, self.store, "--verify")
-        self.list(self.store, self.plain)
+        self.list_digests(self.store, self.plain)
         self.step("collect", "collect", *self.store)
         self.verify_sound(self.store)
 

@@ -5,7 +5,9 @@ import json
 import ssl
 
 KEEPER_PORT, ETCD_PORT, SHELF_PORT = 7400, 7401, 7410
-NAMED, ATTEMPT, BLOB, COPY, LOST, DELETE, CONTINUES = 0, 4, 5, 6, 7, 9, 18
+NAMED, ATTEMPT, BLOB, COPY, LOST, DELETE, CONTINUES, STORE_DELETED = 0, 4, 5, 6, 7, 9, 18, 21
+# Stands for the topic of all stores' deletions, where a sweep is expected.
+DELETIONS = b"\4"
 START = (0, 0)
 
 
@@ -40,7 +42,7 @@ class Caller:
 
     def read(self, keeper, sweep, cursor=START, timeout=6):
         """Returns the facts of a sweep's runs, or of the catalog, and the cursor after them. Both are None without an answer."""
-        facts, topic = [], b"\2" + sweep if sweep else b"\0"
+        facts, topic = [], DELETIONS if sweep == DELETIONS else b"\2" + sweep if sweep else b"\0"
         while True:
             question = topic + b"".join(map(number, [*cursor, *START, 0, 0]))
             status, body = self.request(keeper, "POST", "/ledger/read", question, timeout)
@@ -125,6 +127,7 @@ def decode(encoded):
         LOST: lambda: {"fact": "lost", "copy": fact.id(), "loss": fact.id(), "problem": fact.text()},
         DELETE: lambda: {"fact": "delete", "copy": fact.id()},
         CONTINUES: lambda: {"fact": "continues", "blob": fact.hash(), "beginning": fact.hash()},
+        STORE_DELETED: lambda: {"fact": "store deleted", "name": fact.text(), "by": fact.optional(fact.text), "at_ms": fact.number()},
     }
     return sweep, kinds.get(fact.number(), lambda: None)()
 

@@ -9,6 +9,7 @@ from collections import defaultdict
 import wire
 
 TOPIC_S = 15
+DELETIONS = wire.DELETIONS.hex()
 
 
 def digest_of(data):
@@ -21,6 +22,8 @@ class Witness:
     def __init__(self, fleet, done):
         self.fleet, self.record, self.done, self.lock = fleet, fleet.record, done, threading.RLock()
         self.keeper, self.before, self.expiring = 0, [], set()
+        # The sweeps that the check has asked to be deleted, with their names, and the names of those that have been.
+        self.doomed, self.deleted = {}, set()
         self.forget()
 
     def forget(self):
@@ -33,7 +36,7 @@ class Witness:
         """Returns whether some keeper has answered for every sweep."""
         with self.lock:
             for _ in self.fleet.keepers:
-                if self.follow(None) and all(map(self.follow, list(self.stores))):
+                if self.follow(None) and all(map(self.follow, [DELETIONS, *(sweep for sweep in self.stores if sweep not in self.doomed)])):
                     return True
                 self.keeper = (self.keeper + 1) % len(self.fleet.keepers)
             return False
@@ -49,13 +52,16 @@ class Witness:
         for its_sweep, fact in news:
             if fact:
                 self.learn(its_sweep, fact)
-        if sweep and news:
+        if sweep in self.stores and news:
             self.record.add("facts", store=self.stores[sweep], facts=[fact for _, fact in news if fact])
         return True
 
     def learn(self, sweep, fact):
         if fact["fact"] == "named":
-            self.stores[sweep] = fact["name"]
+            self.stores.setdefault(sweep, fact["name"] + " again" * (fact["name"] in self.doomed.values()))
+        elif fact["fact"] == "store deleted":
+            self.deleted.add(fact["name"])
+            self.record.add("store deleted", store=self.stores.get(sweep), by=fact["by"], at=fact["at_ms"] / 1000)
         elif fact["fact"] == "result":
             self.finished.add((self.stores[sweep], fact["name"], fact["digest"]))
         elif fact["fact"] == "continues":
@@ -65,6 +71,19 @@ class Witness:
             self.holders[run].add(fact["blob"])
             if held["has_failed"]:
                 self.failed.add(run)
+
+    def doom(self, store: str) -> bytes:
+        """Follows that store no further, and returns its sweep."""
+        with self.lock:
+            (sweep,) = (sweep for sweep, name in self.stores.items() if name == store)
+            self.doomed[sweep], self.finished = store, {run for run in self.finished if run[0] != store}
+            return bytes.fromhex(sweep)
+
+    def wait_for_deletion(self, store: str, seconds: float) -> bool | None:
+        give_up = time.time() + seconds
+        while store not in self.deleted and time.time() < give_up:
+            time.sleep(0.5)
+        return store in self.deleted or None
 
     def blobs_of(self, store):
         """Returns the blobs of each of a store's runs, or None if no keeper answers."""
@@ -101,9 +120,10 @@ class Witness:
 
     def last_round(self):
         self.record.add("short", runs=self.short_runs(copies_of_a_failure=3)[:20])
-        for keeper, sweep in itertools.product(self.fleet.keepers, list(self.facts)):
+        for keeper, sweep in itertools.product(self.fleet.keepers, self.facts.keys() - self.doomed.keys()):
             facts, _ = self.fleet.owner.read(keeper, sweep and bytes.fromhex(sweep), timeout=60)
-            lacking = [str(wire.decode(fact)[1]) for fact in self.facts[sweep] - set(facts or [])]
+            lacking = [str(wire.decode(fact)[1]) for fact in self.facts[sweep] - set(facts or [])
+                       if sweep == DELETIONS or wire.decode(fact)[0] not in self.doomed]
             self.record.add("ledger", node=keeper.name, store=self.stores.get(sweep), has_answered=facts is not None, lacking=lacking[:20])
 
 

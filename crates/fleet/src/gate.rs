@@ -20,6 +20,8 @@ use crate::{Certificate, Role};
 pub const REVOKE: &str = "/revoke";
 /// On a keeper. It gives all the revocations that the ledger has.
 pub const REVOCATIONS: &str = "/revocations";
+/// A revoker waits so long for a silent server. No keeper admits a client by a journal that lags by more.
+pub const SERVER_PATIENCE: Duration = Duration::from_secs(5);
 /// The wall clock may be set meanwhile, so no wait for an expiry is longer.
 const MAX_WAIT: Duration = Duration::from_secs(60);
 

@@ -3,19 +3,16 @@
 
 use std::io;
 use std::path::Path;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use tidelock_ledger::{Body, Error, Fact, Ledger, Result, Revocation};
 
-use crate::gate::REVOKE;
+use crate::gate::{REVOKE, SERVER_PATIENCE};
 use crate::tls::Dialer;
 use crate::wire::{self, refused};
 use crate::{Client, Member, Plan, Role, Server, audit, planner};
-
-const SERVER_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Revoker {
     /// All that the authority has ever made, since the ledger may have gone back.

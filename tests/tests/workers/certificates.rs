@@ -30,8 +30,12 @@ fn worker_of(rig: &Rig, group: &str) -> Client {
     rig.spawn_as(group, &format!("{} worker {options}", binary("tidelock").display()), "")
 }
 
-/// A request to the first shelf that prints the answer's status. It reads no plan, as a thief need not.
 fn curl(fleet: &Fleet, file: &str, path: &str) -> Command {
+    curl_to(fleet, file, &fleet.local.shelves[0].address.url(path))
+}
+
+/// A request that prints the answer's status. It reads no plan, as a thief need not.
+fn curl_to(fleet: &Fleet, file: &str, url: &str) -> Command {
     let credentials = &fleet.bench.json(&format!("{PLANS}/{file}"))["credentials"];
     let [authority, certificate, key] =
         ["authority", "certificate", "key"].map(|field| credentials[field].as_str().unwrap());
@@ -41,7 +45,7 @@ fn curl(fleet: &Fleet, file: &str, path: &str) -> Command {
     curl.current_dir(fleet.bench.path(""));
     curl.args(["-s", "--noproxy", "*", "-o", ".tidelock-answer", "-w", "%{http_code}"]);
     curl.args(["--cacert", ".tidelock-authority.pem", "--cert", ".tidelock-own.pem"]);
-    curl.arg(fleet.local.shelves[0].address.url(path));
+    curl.arg(url);
     curl
 }
 
@@ -109,6 +113,26 @@ fn a_revocation_outlasts_old_disks_and_reaches_servers_that_were_away() {
     let fleet = fleet.started();
     status(&fleet, "reader-guest.json").expect(2).says("revoked");
     eventually("the shelf knows", || shelf_answers(&fleet, "reader-guest.json") == "403");
+}
+
+#[test]
+fn a_keeper_that_has_stood_still_through_a_revocation_wakes_to_refuse_that_plan() {
+    let mut fleet = Fleet::plan(hooked_bench("/bin/echo", "hello"), 3, 2).started();
+    plan(&fleet, "--readers guest").expect(0);
+    // This asks for the catalog from its start.
+    fleet.bench.write("question", [0; 7]);
+    let url = fleet.local.keepers[0].address.url("/ledger/read");
+    let mut read = curl_to(&fleet, "reader-guest.json", &url);
+    read.args(["--data-binary", "@question"]).stdout(Stdio::piped());
+    eventually("it serves the plan", || read.output().unwrap().stdout == b"200");
+
+    fleet.pause(Node::Keeper(0));
+    let reads = [(); 8].map(|()| read.spawn().unwrap());
+    revoke(&fleet, "guest").expect(1).says("keeper a hasn't");
+    fleet.resume(Node::Keeper(0));
+    for read in reads {
+        assert_ne!(read.wait_with_output().unwrap().stdout, b"200");
+    }
 }
 
 #[test]

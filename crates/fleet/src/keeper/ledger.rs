@@ -75,6 +75,15 @@ impl OwnLedger {
         self.commit(Vec::new()).await
     }
 
+    /// Returns once the journal has every fact that was confirmed over `lag` ago. That takes a round only if the keeper
+    /// has stood still, or its rounds are that slow.
+    pub async fn catch_up_to_within(&self, lag: Duration) -> Result<()> {
+        if self.voter.as_ref().is_some_and(|voter| voter.may_lag_by(lag)) {
+            self.barrier().await?;
+        }
+        Ok(())
+    }
+
     /// Fails if the confirmed position `ledger` has the deletion of a sweep that one of `facts` is about.
     pub fn require_kept(&self, facts: &[Bytes], ledger: Position) -> Result<()> {
         for fact in facts.iter().take_while(|_| ledger.deletions() > 0) {

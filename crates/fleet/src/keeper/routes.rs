@@ -102,6 +102,7 @@ async fn ledger_for(
     headers: &HeaderMap,
 ) -> Answer<OwnLedger> {
     let ledger = OwnLedger::for_client(keeper)?;
+    ledger.catch_up_to_within(gate::SERVER_PATIENCE).await?;
     keeper.revocations.catch_up(&ledger.facts).await?;
     keeper.revocations.gate.admit(client).map_err(refused)?;
     let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;

@@ -18,7 +18,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use tidelock_ledger::{Error, Id, Result};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
 use super::decision::{Founding, KeeperIndex};
@@ -51,6 +51,8 @@ pub struct Voter {
     requests: mpsc::Sender<Request>,
     /// The outcome of the last round.
     confirmed: watch::Sender<Option<Mark>>,
+    /// When the last round began that has succeeded.
+    current_at: watch::Sender<Option<Instant>>,
     /// The number of the last round that has asked the other keepers, and its mark.
     asked: watch::Sender<(u64, Mark)>,
     /// For each keeper, the number of the last round that it has confirmed.
@@ -76,6 +78,7 @@ impl Voter {
         let voter = Self {
             marks: watch::Sender::new([mark].into()),
             confirmed: watch::Sender::new(None),
+            current_at: watch::Sender::new(None),
             asked: watch::Sender::default(),
             answered: watch::Sender::new(vec![0; peers.all.len()]),
             cluster,
@@ -114,6 +117,11 @@ impl Voter {
 
     pub fn is_serving(&self) -> bool {
         self.confirmed().is_some()
+    }
+
+    /// Whether the journal may lack a fact that was confirmed over `lag` ago.
+    pub fn may_lag_by(&self, lag: Duration) -> bool {
+        self.current_at.borrow().is_none_or(|time| time.elapsed() > lag)
     }
 
     pub fn confirmed(&self) -> Option<Mark> {
@@ -159,7 +167,11 @@ impl Voter {
                 replies.push(request.reply);
                 next = (bytes < ROUND_BYTES).then(|| requests.try_recv().ok()).flatten();
             }
+            let began = Instant::now();
             let outcome = self.round(&facts).await;
+            if outcome.is_ok() {
+                self.current_at.send_replace(Some(began));
+            }
             match (self.confirmed.send_replace(outcome.as_ref().ok().copied()), &outcome) {
                 (None, Ok(mark)) => info!(facts = mark.ledger.facts(), "serving"),
                 (Some(_), Err(error)) => warn!("can't serve: {error}"),

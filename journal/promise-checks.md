@@ -634,3 +634,35 @@ It found three bugs: [a sweep that a namesake stopped](bugs/namesake-stops-sweep
 A forged ledger of 2.5 million traces had no further election on `b9670d27`, and its elected keeper took 805 MiB.
 
 **Not run:** a release build; the other kinds of fault, among them rollbacks and power cuts of servers; five keepers; a bucket.
+
+## Deletions, compactions, revocations and drains
+
+An independent test of the fleet added eight kinds of fault, and P208 to P214. There are now 91 kinds. **No one run has yet had them all and reached its verdict.**
+The seeds were chosen beforehand, and each ran once. The fleets ran debug builds with a quick shim, under a load of 200 to 380, beside each other, two builds and the CI.
+
+| commit | seed, seconds, nodes | faults | recorded | result |
+|---|---|---|---|---|
+| `00928adc` | 4410, 420, 5 | 46 kinds, until 601 s: Y, and every `life`, `worker` and `submitter` | 9,200 results, 5,970 fetches, 5,200 plain runs, 7 deletions, 2 revocations, 3 drains | **all held,** after 18.6 min; 54 of 54 planted answers caught |
+| `09d95c34` | 9127, 420, 3 | All were asked for. It was ended at 1,602 s for lack of time, when 56 had struck | 21,800 results, 3,030 fetches, 12,200 plain runs, 15 deletions, 3 revocations, 6 drains | **No verdict.** No rule was broken, and every result equals its plain run. But 35 kinds never struck, and the last round was stopped after 1,863 of 14,628 fetches |
+| `09d95c34` | 2, 10, 3 | `life` and `worker_drained`, until 448 s, to try the new parts | 7 deletions, 55 drains | No verdict: it was stopped in its last round. The judge named only P43, 21 times, with most plain runs missing. Only the first was read, and it was for that lack |
+
+- Y: of keepers, `all_etcd_lost`, `empty_disk`, `full_disk`, `given_up`, `hung_disk`, `lost_while_detached`, `old_disk`, the three `one_link`, `power_cut`, `power_cut_of_all`, `replace_on_status`, `rot` and `stall`.
+  Of shelves, `all_down`, `daemon`, `old_disk`, `power_cut`, `power_cut_after_restore`, `retired` and `stall`. Those were chosen because seed 9127 would reach them last.
+- **13 kinds struck in neither run:** `fleet_power_cut_of_all`; of keepers `bridge`, `fail_after_return`, `skipped_beside_backup`, `two_disks` and `two_down`; of shelves `cut_off`, `empty_disk`, `fail_after_return`, `full_disk`, `hung_disk`, `replace_on_status` and `torn_disk`.
+- Early in the last round of both runs, the clients' binary was replaced by a release build of `00928adc`, to save time. The servers ran on. For seed 9127 that is another version, which may verify a store less deeply.
+  That run's last plain runs were made, and its workers' logs were read, by the check's own functions after it had been stopped.
+- After `shelf_two_disks` had lost some 2,700 runs, the fleet was whole again in 284 s, where the limit is 300. The last eleven runs took a minute of that.
+- Neither build has [the fix below](bugs/paused-keeper-serves-revoked-plan.md), and the check has not run since.
+
+**The end is quicker, but still bound by `fetch`.** Seed 4410's last round and judge took about seven minutes, of which its 5,358 fetches took 3.5. The judge's rules read seed 9127's record in 15 s.
+Plain runs are now made while the faults last: 86% were made before the last round, in both runs. Each `fetch` still reads all of its store's facts, so the last round grows with the square of the runs.
+It made 25 fetches a second from stores of 3,000 runs, and 11 from stores of up to 7,800, beside each other. The next step is a keeper that gives the facts of one seed.
+
+**By hand, for P211.** `2d8b375` planned three keepers and three shelves, and filled nine stores with 705 runs: plain, failing only, screened, forked, expired and a hunt. The servers were upgraded one by one during the last sweep.
+With either version's client, every field of every result was the same and every store verified. A deletion was refused while an old keeper answered. Two stores were then deleted, and all journals compacted.
+The others still verified, the old client's receipts brought nothing back, and it made an expired run again. An old keeper on a backup from before the upgrade refused to serve, and once upgraded again showed the store as deleted.
+An old client can't use a deleted name for the same scenario: it exits with 2, and says that the store has been deleted.
+
+**By hand, for P190.** [A keeper that had stood still served a revoked plan](bugs/paused-keeper-serves-revoked-plan.md), which is fixed. The check's own knocks give up after 2 s, and didn't meet that.
+
+**Not run:** P210, a full disk during a compaction, a retention beside a standing order, buckets, and the two long outages.

@@ -737,6 +737,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [passed-on-status-judged-twice](passed-on-status-judged-twice.md): A status that a script passed on needed a second allowance
 - [patches-can-be-read](patches-can-be-read.md): A limit: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
+- [paused-keeper-serves-revoked-plan](paused-keeper-serves-revoked-plan.md): A keeper that had stood still served a revoked plan
 - [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store
 - [pax-sparse-file-missing](pax-sparse-file-missing.md): Pax sparse file missing
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The main job on this machine, and where its time goes: where_time_goes.py TIDELOCK SCENARIO SEEDS WORKERS [OPTION...]
 
-It sweeps the scenario through a fleet of worker processes, and replays a failing seed, or else the first.
+It sweeps the scenario through a fleet of worker processes, which share the processors equally, and replays a failing seed, or else the first.
 The options are the sweep's, and `--pack` is the workers' too. The fleet's folder is made in the working folder, and deleted afterwards.
 """
 
@@ -134,7 +134,8 @@ def main() -> None:
             cluster = start(running, [tidelock, "cluster", folder / "fleet", "--workers", "0"], stdout=subprocess.PIPE)
             if not (cluster.stdout and cluster.stdout.readline()):
                 sys.exit("the fleet has not started")
-            worker = [tidelock, "worker", "--fleet", str(folder / "fleet/fleet.json"), "--jobs", "1", *{"--pack"} & {*options}]
+            jobs = max(1, len(os.sched_getaffinity(0)) // int(workers))
+            worker = [tidelock, "worker", "--fleet", str(folder / "fleet/fleet.json"), "--jobs", str(jobs), *{"--pack"} & {*options}]
             for number in range(int(workers)):
                 log = running.enter_context((folder / f"worker{number}.log").open("w"))
                 start(running, [*worker, "--cache", folder / f"worker{number}"], stderr=log)

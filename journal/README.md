@@ -66,6 +66,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Parking pages](parking.md): fitting a run into less memory than its programs take.
 - [Keeping equal pages once](equal-pages.md): merging the equal memory of thousands of hosts, and giving free pages back.
 - [Sweeping a large network on a small machine](parking-between-turns.md): workers that park pages, snapshots that are restored as parked pages, and a dictionary that was not taken.
+- [Where the time goes](where-the-time-goes.md): the main job at full size on one machine, beside its limit, and what stands in the way.
 - [A large Tor network](large-tor.md): thousands of real relays and clients, and what took their memory.
 - [Thousands of real programs](many-programs.md): locks of Linux, starting hosts, and Tor, Go, Node.js and Python beside Shadow.
 - [Packing](packing.md): many hosts in one real process.

@@ -4,7 +4,7 @@
 The aims were 0.65 of that CPU, 28 GiB and 400 s on 16 workers, and half of Shadow's CPU with no more than its memory.
 
 All figures here are from a virtual machine of 32 processors with **three to ten times more work than that**, and each is one run unless it says otherwise. So CPU times are high, wall times say little, and only memory is firm.
-`cargo xtask bench tor-3900` measures the full size on a quiet one, which has yet to be done.
+`cargo xtask bench tor-3900` measures the full size, and [a later run](large-tor.md) has a quiet machine's figures.
 
 ## The full network
 

@@ -98,7 +98,7 @@ was not timed from 150 s on; on a quieter machine that part was 0.26 of it, whic
 
 ## What is left
 
-- **The full network was not run** with these changes, nor was any size on a quiet machine. `cargo xtask bench parked-tor-full` does that. The third's 1.31 misses the target of 1.25, by less than the load can explain.
+- **The full network in 14 GiB** has been run [only as a fork](large-tor.md), and never in 12. `cargo xtask bench parked-tor-full` does the rest. The third's 1.31 misses the target of 1.25, by less than the load can explain.
 - With the default `execution`, on a busy machine, relays are metered while they make keys, and then keep about 12 MiB of code cache each. At a third that was 3.8 GiB to park, and made the snapshot 4.2 GiB. The figures above for a third are with `native`.
 - The store and the snapshot were in the page cache in all these runs. Under a real limit some of the pages that come back are reads of the disk, which was not measured.
 - A snapshot doesn't keep what parking has learnt of its pages, and a restored run copies the hosts' files and the spill file whole.

@@ -13,3 +13,5 @@ Checked by an independent test of the fleet, which read each change.
 | `00c68f90` | `machines_trouble.rs` | Its control group moved to the tests' library | the same assertions |
 | `4b4b1727` | the dispatcher's model fleet | The spread of its run times is a setting | the older tests keep their 20% |
 | `4b4b1727` | `a_worker_that_drains_stores_its_run_and_takes_no_other` | It stands for a script that mistook the first seed's second run for the run that gets the notice | stricter: the run is held until the worker drains, and no other may start |
+
+The changes to the promise check for deletions, revocations and drains were read for their one new excuse, by somebody who didn't write them: a copy may be gone only once the check itself has let its store go, and any other deletion fails. The rest of those changes has had no second reader.

@@ -10,3 +10,6 @@ Each was checked by an independent test of large runs.
 | the page store: other bytes with the same hash | compared bytes | compares 32 more bits | Weaker, as the code is: a collision of 96 bits goes unseen. Snapshots already trusted 128 |
 | the limit `zeros-are-not-resident` | expected to fail | two tests in `host_figures` | Right, but the later runs of one found the first's hint, and so never asked Linux about zeros that a snapshot or parking had taken. They now forget it |
 | the scheduler's property test | no slow starts | some, at random | Stricter |
+
+Two more changed after that, and have had no second reader. `engine::a_guest_holds_no_descriptor…` counts the two nameless files, and not their descriptors, since a guest now has two of one.
+`buckets::a_store_of_an_earlier_version…` compares results apart from the store's name in their commands to fetch.

@@ -268,6 +268,7 @@ fn a_store_of_an_earlier_version_reads_the_same_in_a_bucket_and_is_never_written
                 &format!("fetch STORE --seed 1 --out {out}"),
             ]
             .map(|command| rig.tidelock(&command.replace("STORE", store)).expect(0).stdout)
+            .map(|said| said.replace(&format!("tidelock fetch {store} "), "tidelock fetch STORE "))
         });
         assert_eq!(in_folder, in_bucket);
         assert!(rig.bucket.state().objects == objects);

@@ -238,7 +238,7 @@ fn a_guest_holds_no_descriptor_that_the_simulator_has_inherited() {
     let is_ours = |file: &str| file.starts_with("/memfd:tidelock") || file.starts_with("pipe:");
     let others = files.iter().map(|file| file.to_string_lossy()).filter(|file| !is_ours(file));
     // Those of parked pages and of spilled files, which have never had a name.
-    let (stores, inherited): (Vec<_>, Vec<_>) =
+    let (stores, inherited): (std::collections::BTreeSet<_>, _) =
         others.partition(|file| file.contains("/#") && file.ends_with(" (deleted)"));
     assert!(files.len() >= 5 && stores.len() == 2 && inherited.is_empty(), "{files:?}");
 }

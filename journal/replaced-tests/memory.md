@@ -13,3 +13,4 @@ Each was checked by an independent test of large runs.
 
 Two more changed after that, and have had no second reader. `engine::a_guest_holds_no_descriptor…` counts the two nameless files, and not their descriptors, since a guest now has two of one.
 `buckets::a_store_of_an_earlier_version…` compares results apart from the store's name in their commands to fetch.
+`untrusted::a_run_from_which_anything_is_deleted…` lists the same files without a walk through the checker's copies, which now has the checker run again. That has had no second reader either.

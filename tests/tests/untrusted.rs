@@ -232,8 +232,10 @@ fn a_run_from_which_anything_is_deleted_meanwhile_is_not_published() {
         let mut run = bench.command(["run", "s.yaml", "--out", "out/run"]);
         let run = run.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         eventually("the checker", || bench.path("gate").exists());
-        let mut files = bench.files("out");
-        files.retain(|file| file.to_string_lossy().contains(".tidelock-unfinished"));
+        // A walk through the checker's copies, which lie beside the draft, would have it run again.
+        let folders = fs::read_dir(bench.path("out")).unwrap().map(|entry| entry.unwrap().path());
+        let drafts = folders.filter(|path| path.to_string_lossy().contains(".tidelock-unfinished"));
+        let files = Vec::from_iter(drafts.flat_map(|draft| bench.files(draft.to_str().unwrap())));
         let deleted = files.get(victim).map(|file| fs::remove_file(file).unwrap());
         fs::remove_file(bench.path("gate")).unwrap();
         let ended = Ended::from(run.wait_with_output().unwrap());

@@ -155,7 +155,9 @@ pub extern "C" fn on_exit() {
     registers.flags = gate::normal_flags(registers.flags);
     let stop = translator().leave(&mut registers, &mut RealPlatform);
     set_registers(registers);
-    stop.into_iter().for_each(serve);
+    if let Some(stop) = stop.or_else(|| generated::is_awaited().then_some(Stop::Declined)) {
+        serve(stop);
+    }
 }
 
 /// The gate calls this to learn where the guest in the frame goes on.
@@ -259,6 +261,9 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
     let admit_store = || is_write && translator().admit_store(info.address, &mut RealPlatform);
     if !is_in_cache(rip) {
         return this().has_code_cache.get() && admit_store();
+    }
+    if generated::catch_ending(info, context) {
+        return true;
     }
     // A string instruction may have overwritten itself by now, so it must not be decoded again.
     if is_write && translator().may_be_overwritten(rip) && admit_store() {

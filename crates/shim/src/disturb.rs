@@ -118,9 +118,11 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     // Half of the ticks only come and go.
     if let Some(doublings) = hash(!timer.draws).trailing_zeros().checked_sub(1) {
         let steps = MIN_STEPS << doublings.min(MAX_DOUBLINGS);
-        match counted::is_in_cache(context.registers.rip) {
-            true => this().disturbance.late_steps.store(steps, SeqCst),
-            false => watchdog::inspect_now(context, steps),
+        if counted::is_in_cache(context.registers.rip) {
+            let is_urgent = this().disturbance.late_steps.swap(steps, SeqCst) > 0;
+            crate::generated::interrupt(context, is_urgent);
+        } else {
+            watchdog::inspect_now(context, steps);
         }
     }
 }

@@ -1,23 +1,19 @@
 //! Generated code in a native process runs from the code cache, since only a translator sees every
 //! instruction that runs. No work is charged for it, and no guest can tell.
 //!
-//! A thread that enters such a page faults. It then stays in the cache until it enters the kernel, has run for a [`SLICE`],
+//! A thread that enters such a page faults. It then stays in the cache until it enters the kernel, is [interrupted](interrupt),
 //! or comes to a file's code that is [not worth translating](wants_block). What the translator can't run is run as a single step.
 
 use linux_raw_sys::general::{SIGSEGV, SIGTRAP, TRAP_TRACE};
 use tidelock_kernel::Trap;
 use tidelock_kernel::platform::{Exception, Registers};
-use tidelock_protocol::counted::Slice;
 use tidelock_protocol::debug::Cause;
-use tidelock_translate::Stop;
+use tidelock_translate::{Interruption, Stop, knob};
 
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{cause, counted, debug, disturb, gate, host, meter, watchdog};
-
-/// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
-const SLICE: Slice = Slice::of(1 << 20);
 
 /// Around a file's page that is in doubt lies code that needs no translating, and each process pays for its own
 /// translations in memory. So a block of that code is translated only once so many faults have paid for it.
@@ -25,8 +21,6 @@ const FAULTS_A_BLOCK: u32 = 64;
 /// A stay also outlasts one syscall for so many faults, or a hot page would fault after every call.
 const FAULTS_A_CALL: u32 = 128;
 const MAX_CALLS: u32 = 64;
-/// The most that runs in the cache after each of those calls, which bounds the cost of a wrong guess.
-const WORK_AFTER_CALL: u32 = 1 << 12;
 
 /// What a program's stays in the cache have cost, which decides how far the next one goes.
 #[derive(Clone, Copy)]
@@ -34,18 +28,18 @@ pub struct Stays {
     faults: u32,
     /// The faults that have not yet bought a block.
     credit: u32,
-    /// Whether the last stay began in a file's page that is in doubt.
-    is_in_doubt: bool,
+    /// Whether the thread is being stepped to a place at which its stay can end.
+    is_ending: bool,
 }
 
 impl Stays {
-    pub const NONE: Self = Self { faults: 0, credit: 0, is_in_doubt: false };
+    pub const NONE: Self = Self { faults: 0, credit: 0, is_ending: false };
 }
 
 /// Whether to translate the block at `address`. If not, the stay ends and the block runs in place.
 pub fn wants_block(address: u64) -> bool {
     let stays = this().stays.get();
-    if meter::is_on() || !stays.is_in_doubt || host::kernel().touches_generated_code(address) {
+    if meter::is_on() || host::kernel().touches_generated_code(address) {
         return true;
     }
     let Some(credit) = stays.credit.checked_sub(FAULTS_A_BLOCK) else { return false };
@@ -71,11 +65,16 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     }
     fn enter(is_in_doubt: bool) {
         let Stays { faults, credit, .. } = this().stays.get();
-        let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(1));
-        this().stays.set(Stays { faults, credit, is_in_doubt });
+        let earned = if is_in_doubt { 1 } else { knob(5) };
+        let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(earned));
+        this().stays.set(Stays { faults, credit, is_ending: false });
         this().calls_to_stay.set(MAX_CALLS.min(faults / FAULTS_A_CALL) as u8);
         counted::start_translating();
-        counted::translator().start_slice(SLICE);
+        if meter::is_on() {
+            counted::translator().start_slice(meter::SLICE);
+        } else {
+            counted::translator().start_lean_slice();
+        }
         if this().is_entry_stepped.get() {
             counted::step_for_debugger();
         }
@@ -114,16 +113,60 @@ pub fn stay_after_call() {
         let is_stepped = counted::registers().flags & TRAP_FLAG != 0
             || debug::is_stepping()
             || this().is_entry_stepped.get();
-        let is_awaited = watchdog::has_late_ticks() || disturb::has_late_tick();
         let is_outside = this().has_code_cache.get() && !this().is_translated.get();
-        if is_outside && !is_stepped && !is_awaited {
+        if is_outside && !is_stepped && !has_late_ticks() {
             counted::start_translating();
-            counted::translator().start_slice(Slice::of(WORK_AFTER_CALL));
+            counted::translator().start_lean_slice();
         }
     }
     if this().calls_to_stay.get() != 0 {
         stay();
     }
+}
+
+fn has_late_ticks() -> bool {
+    watchdog::has_late_ticks() || disturb::has_late_tick()
+}
+
+/// Whether the thread, which has just left a lean translation, is to end its stay so that a tick can look at it.
+#[inline]
+pub fn is_awaited() -> bool {
+    has_late_ticks() && counted::translator().is_lean() && !this().is_entry_stepped.get()
+}
+
+/// A tick has come in the cache, where the thread can't be looked at. If nothing else would end its stay, this does,
+/// and the thread goes on in place or faults at once. If that `is_urgent`, the thread is stepped to where it can.
+pub fn interrupt(context: &mut SignalContext, is_urgent: bool) {
+    if !counted::translator().is_lean() {
+        return;
+    }
+    let place = counted::translator().interrupt(context.registers.rip);
+    let is_ending = place == Interruption::Between && (is_urgent || this().stays.get().is_ending);
+    set_ending(context, is_ending);
+    if let Interruption::At(rip) = place {
+        context.registers.rip = rip;
+        leave(&context.registers);
+    }
+}
+
+/// No guest's own trap flag is ever set in the cache.
+fn set_ending(context: &mut SignalContext, is_ending: bool) {
+    this().stays.update(|stays| Stays { is_ending, ..stays });
+    context.registers.flags = context.registers.flags & !TRAP_FLAG | if is_ending { TRAP_FLAG } else { 0 };
+}
+
+/// Returns true if this signal from the cache is only for a step that [`interrupt`] has asked for.
+pub fn catch_ending(info: &SignalInfo, context: &mut SignalContext) -> bool {
+    if !this().stays.get().is_ending {
+        return false;
+    }
+    let is_step = info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
+    if is_step {
+        interrupt(context, true);
+    } else {
+        set_ending(context, false);
+    }
+    is_step
 }
 
 /// The thread has left the cache, with these registers.

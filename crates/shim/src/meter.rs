@@ -16,7 +16,7 @@ use crate::stepper::{self, Stepper, TRAP_FLAG};
 use crate::trap::{self, SignalContext};
 use crate::{counted, disturb, doorbell, guard, host, missed_ticks, watchdog};
 
-const SLICE: Slice = Slice::of(1 << 18);
+pub const SLICE: Slice = Slice::of(1 << 18);
 
 pub struct Meter {
     /// The ticks that have come while a guest ran unmetered, of which the kernel has yet to be told.

@@ -143,7 +143,9 @@ pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext
         meter::count_ticks(ticks);
         look(context, ticks);
     } else if counted::is_in_cache(context.registers.rip) {
+        let is_urgent = has_late_ticks();
         postpone(0, ticks);
+        crate::generated::interrupt(context, is_urgent);
     } else {
         postpone(charged, missed);
     }

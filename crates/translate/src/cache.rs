@@ -1,22 +1,19 @@
 //! The blocks that have been translated, by the guest's address, and the links between them.
 
 use core::num::NonZeroU32;
+use core::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::decode::{self, Decoded, code, page_of};
-use crate::emit::{Edge, Emitter, RESERVE_ITEMS};
+use crate::decode::{self, Decoded, Extent, code, page_of};
+use crate::emit::{Edge, Emitter, MarkKind, RESERVE_ITEMS};
+use crate::heads::{self, Entries};
 use crate::least;
 use crate::pages::Page;
 use crate::region::{Region, RegionAllocator, Table};
-use crate::rewrite::{self, Entries};
+use crate::rewrite;
 use crate::{Process, Stop};
 
-/// The jump table starts small, since filling it is most of what a short-lived process costs.
-const SMALL_JUMP_TABLE_BITS: u32 = 13;
-const LARGE_JUMP_TABLE_BITS: u32 = 16;
-/// After this many misses the cache starts again with the large one.
-const MAX_MISSES_WHILE_SMALL: u32 = 1 << 13;
 /// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
 const MAX_PROTECTED_PAGES: usize = 1 << 13;
 const MIN_BUCKETS: usize = 1 << 11;
@@ -52,15 +49,42 @@ pub struct Block {
     hash: u64,
     bytes: u16,
     pub health: Health,
+    /// A native guest may have two blocks at one address: a [lean](crate::lean) one, and one that counts.
+    is_lean: bool,
     entries: Entries,
+    first_mark: u32,
+    mark_count: u16,
     next_in_bucket: Option<BlockId>,
     /// The next block in its first page, and in its second.
     pub next_in_page: [Option<BlockId>; 2],
-    /// The first of the exits that are linked to it, and may have to be unlinked.
+    /// The first of the exits that are linked to it from other pages, and of those from its own.
     first_incoming: Option<NonZeroU32>,
+    first_local: Option<NonZeroU32>,
 }
 
 impl Block {
+    fn new(guest: Range<u64>, entries: Entries, is_lean: bool, marks: Range<usize>) -> Self {
+        let bytes = (guest.end - guest.start) as u16;
+        Self {
+            guest: guest.start,
+            hash: xxh3_64(code(guest.start, bytes.into())),
+            bytes,
+            health: Health::Live,
+            is_lean,
+            entries,
+            first_mark: marks.start as u32,
+            mark_count: marks.len() as u16,
+            next_in_bucket: None,
+            next_in_page: [None; 2],
+            first_incoming: None,
+            first_local: None,
+        }
+    }
+
+    fn marks(&self) -> Range<usize> {
+        self.first_mark as usize..self.first_mark as usize + usize::from(self.mark_count)
+    }
+
     pub fn is_in_two_pages(&self) -> bool {
         page_of(self.guest) != page_of(self.guest + u64::from(self.bytes) - 1)
     }
@@ -77,7 +101,6 @@ pub struct Cache {
     /// In order of address.
     pub pages: Table<Page>,
     pub protected_pages: usize,
-    misses: u32,
 }
 
 impl Cache {
@@ -88,24 +111,20 @@ impl Cache {
             buckets: allocator.table(MAX_BLOCKS),
             pages: allocator.table(1 << 18),
             protected_pages: 0,
-            misses: 0,
         };
         cache.reset();
         cache
     }
 
     fn reset(&mut self) {
-        let is_large = self.misses >= MAX_MISSES_WHILE_SMALL;
-        self.out.reset(if is_large { LARGE_JUMP_TABLE_BITS } else { SMALL_JUMP_TABLE_BITS });
+        self.out.reset();
         self.blocks.truncate(0);
         self.pages.truncate(0);
         self.rehash(MIN_BUCKETS);
     }
 
     pub fn needs_flush(&self) -> bool {
-        let is_small = self.out.jump_table_bits == SMALL_JUMP_TABLE_BITS;
-        is_small && self.misses >= MAX_MISSES_WHILE_SMALL
-            || self.out.is_nearly_full()
+        self.out.is_nearly_full()
             || self.protected_pages > MAX_PROTECTED_PAGES
             || self.blocks.room().min(self.pages.room()) < RESERVE_ITEMS
     }
@@ -121,10 +140,7 @@ impl Cache {
             return false;
         }
         self.suspect(0..u64::MAX, process);
-        // The misses of many small programs don't call for the large jump table.
-        if self.out.jump_table_bits == SMALL_JUMP_TABLE_BITS {
-            self.misses = 0;
-        }
+        self.out.jump_tables.forget_misses();
         true
     }
 
@@ -135,8 +151,8 @@ impl Cache {
     }
 
     fn bucket_of(&self, guest: u64) -> usize {
-        // The addresses of one program on the hosts of a pack differ only in their high bits.
-        (guest ^ guest >> 17 ^ guest >> 33) as usize & (self.buckets.len() - 1)
+        // Functions are aligned, and the addresses of one program on the hosts of a pack differ only in their high bits.
+        (guest ^ guest >> 5 ^ guest >> 17 ^ guest >> 33) as usize & (self.buckets.len() - 1)
     }
 
     fn add_to_bucket(&mut self, index: usize) {
@@ -149,11 +165,11 @@ impl Cache {
         let bucket = self.bucket_of(guest);
         let (mut previous, mut id) = (None::<BlockId>, self.buckets[bucket]?);
         loop {
-            let Block { health, next_in_bucket, guest: start, .. } = self.blocks[id.index()];
+            let Block { health, next_in_bucket, guest: start, is_lean, .. } = self.blocks[id.index()];
             match (health, previous) {
                 (Health::Dead, None) => self.buckets[bucket] = next_in_bucket,
                 (Health::Dead, Some(it)) => self.blocks[it.index()].next_in_bucket = next_in_bucket,
-                _ if start == guest => return Some(id),
+                _ if start == guest && is_lean == self.out.is_lean => return Some(id),
                 _ => previous = Some(id),
             }
             id = next_in_bucket?;
@@ -170,90 +186,162 @@ impl Cache {
         decoded: &mut Table<Decoded>,
         process: &mut impl Process,
     ) -> Result<u32, Stop> {
-        let not_executable = |address| Stop::NotExecutable { address };
         let mut found = self.find(guest);
         if found.is_some_and(|id| self.blocks[id.index()].health == Health::Suspect) {
-            self.watch(guest, process).map_err(not_executable)?;
+            self.watch(guest, process).map_err(|address| Stop::NotExecutable { address })?;
             found = self.find(guest);
         }
-        let id = match found {
-            Some(id) => id,
-            None if !process.wants_block(guest) => return Err(Stop::Declined),
-            None => self.translate(guest, edge, decoded, process).map_err(not_executable)?,
-        };
+        let id = found.map_or_else(|| self.add_block(guest, edge, decoded, process), Ok)?;
         let entries = &mut self.blocks[id.index()].entries;
-        let entry = match edge {
-            Edge::Plain => entries.plain,
-            Edge::Forward => entries.forward,
-            Edge::Counted | Edge::Indirect => entries.counted,
-        };
-        if edge == Edge::Indirect {
-            if entries.indirect == 0 {
-                entries.indirect = rewrite::indirect_entry(&mut self.out, guest, entry);
-            }
-            self.out.set_jump_target(guest, entries.indirect);
-            self.misses = self.misses.saturating_add(1);
-        } else if let Some(exit) = exit {
-            self.link(exit, id, entry);
+        if entries[edge] == 0 {
+            entries[edge] = heads::late_entry(&mut self.out, guest, edge, entries);
         }
-        Ok(entry)
+        let entries = *entries;
+        if edge == Edge::Indirect {
+            self.out.add_target(guest, entries[edge]);
+        } else if let Some(exit) = exit {
+            self.link(exit, id, entries[edge]);
+        }
+        // The stub has done the rest of what that entry does.
+        Ok(match edge {
+            _ if self.out.is_lean => entries[Edge::Plain],
+            Edge::Indirect => entries[Edge::Counted],
+            _ => entries[edge],
+        })
+    }
+
+    fn add_block(
+        &mut self,
+        guest: u64,
+        edge: Edge,
+        decoded: &mut Table<Decoded>,
+        process: &mut impl Process,
+    ) -> Result<BlockId, Stop> {
+        let not_executable = |address| Stop::NotExecutable { address };
+        let mut extent = Extent::Block;
+        if self.out.is_lean && !self.watch(guest, process).map_err(not_executable)?.is_aliased {
+            let (mut next_start, mut tail) = (u64::MAX, None);
+            for block in self.blocks_in_page(guest).filter(|block| block.is_lean) {
+                if block.guest > guest {
+                    next_start = next_start.min(block.guest);
+                } else if let found @ Some(_) = self.tail_of(block, guest) {
+                    tail = found;
+                    break;
+                }
+            }
+            if let Some(tail) = tail {
+                return Ok(self.insert(tail));
+            }
+            extent = Extent::LeanBlock(next_start);
+        }
+        if !process.wants_block(guest) {
+            return Err(Stop::Declined);
+        }
+        let block = self.translate(guest, edge, extent, decoded, process).map_err(not_executable)?;
+        Ok(self.insert(block))
+    }
+
+    /// The part of a lean block from the instruction at `guest` on, as a block that shares its code. That code stays
+    /// right when earlier bytes change, since it leads back to those only by exits.
+    fn tail_of(&self, block: &Block, guest: u64) -> Option<Block> {
+        let end = block.guest + u64::from(block.bytes);
+        if guest >= end || crate::knob(4) == 0 {
+            return None;
+        }
+        let marks = &self.out.marks[block.marks()];
+        let index = marks.partition_point(|mark| mark.guest < guest);
+        let offset = match marks.get(index) {
+            // An entry for a call or an indirect branch comes only before a block's first instruction.
+            Some(mark) if mark.guest == guest => mark.offset,
+            Some(next) => {
+                let copies = marks[..index].last().filter(|mark| mark.kind == MarkKind::Copies)?;
+                let offset = copies.offset + (guest - copies.guest) as u32;
+                (offset < next.offset && decode::leads_to(copies.guest.max(block.guest)..end, guest)).then_some(offset)?
+            }
+            None => return None,
+        };
+        let mut entries = Entries::default();
+        entries[Edge::Plain] = offset;
+        Some(Block::new(guest..end, entries, true, block.marks()))
     }
 
     fn translate(
         &mut self,
         guest: u64,
         edge: Edge,
+        extent: Extent,
         decoded: &mut Table<Decoded>,
         process: &mut impl Process,
-    ) -> Result<BlockId, u64> {
+    ) -> Result<Block, u64> {
         let mut is_aliased = false;
-        decode::decode_block(guest, usize::MAX, decoded, |address| {
+        decode::decode_block(guest, extent, decoded, |address| {
             self.watch(address, process).map(|page| is_aliased |= page.is_aliased)
         })?;
-        if !self.out.is_counted {
+        let is_lean = self.out.is_lean;
+        if is_lean && process.notes_coverage() {
+            let first_run = least::runs(decoded).next().map_or(0, <[_]>::len);
+            decoded.truncate(first_run);
+        } else if !is_lean && !self.out.is_counted {
             least::cut(decoded, is_aliased);
         }
-        let bytes = (decode::end_of(decoded) - guest) as usize;
+        let last = &decoded[decoded.len() - 1].instruction;
+        let end = if is_lean { last.next_ip() } else { decode::end_of(decoded) };
         process.count_block();
-        let index = self.blocks.push(Block {
-            guest,
-            hash: xxh3_64(code(guest, bytes)),
-            bytes: bytes as u16,
-            health: Health::Live,
-            entries: rewrite::block(&mut self.out, decoded, edge, is_aliased, process),
-            next_in_bucket: None,
-            next_in_page: [None; 2],
-            first_incoming: None,
-        }) as usize;
-        match index < self.buckets.len() {
-            true => self.add_to_bucket(index),
-            false => self.rehash((4 * index).min(MAX_BLOCKS)),
+        let first_mark = self.out.marks.len();
+        let entries = rewrite::block(&mut self.out, decoded, edge, is_aliased, process);
+        Ok(Block::new(guest..end, entries, is_lean, first_mark..self.out.marks.len()))
+    }
+
+    fn insert(&mut self, block: Block) -> BlockId {
+        let index = self.blocks.push(block) as usize;
+        if index < self.buckets.len() {
+            self.add_to_bucket(index);
+        } else {
+            self.rehash((4 * index).min(MAX_BLOCKS));
         }
         self.add_to_pages(BlockId::at(index));
-        Ok(BlockId::at(index))
+        BlockId::at(index)
     }
 
     fn link(&mut self, number: NonZeroU32, id: BlockId, entry: u32) {
         let (exit, block) =
             (&mut self.out.exits[number.get() as usize], &mut self.blocks[id.index()]);
-        if !exit.is_local || block.is_in_two_pages() {
-            exit.next_incoming = block.first_incoming.replace(number);
-        }
+        let is_local = exit.is_local && !block.is_in_two_pages();
+        let first = if is_local { &mut block.first_local } else { &mut block.first_incoming };
+        exit.next_incoming = first.replace(number);
         let site = exit.site;
         self.out.aim(site, entry);
     }
 
-    /// Afterwards only blocks of its own page lead to it.
-    pub fn unlink(&mut self, id: BlockId) {
-        let block = &mut self.blocks[id.index()];
-        let mut next = block.first_incoming.take();
+    fn unlink_exits(&mut self, mut next: Option<NonZeroU32>) {
         while let Some(number) = next {
             let exit = self.out.exits[number.get() as usize];
             self.out.aim(exit.site, exit.stub);
             next = exit.next_incoming;
         }
-        if block.entries.indirect != 0 {
-            self.out.set_jump_target(block.guest, Emitter::MISS);
+    }
+
+    /// Afterwards only blocks of its own page lead to it.
+    pub fn unlink(&mut self, id: BlockId) {
+        let first = self.blocks[id.index()].first_incoming.take();
+        self.unlink_exits(first);
+        let block = &self.blocks[id.index()];
+        if block.entries[Edge::Indirect] != 0 {
+            self.out.remove_target(block.guest, block.entries[Edge::Indirect], block.is_lean);
         }
+        for index in block.marks().filter(|_| block.is_lean) {
+            let mark = self.out.marks[index];
+            if let MarkKind::Branch { call_bytes: bytes @ 1.., .. } = mark.kind {
+                self.out.forget_return(mark.guest + u64::from(bytes));
+            }
+        }
+    }
+
+    /// The block has been unlinked. Afterwards nothing leads to it.
+    pub fn kill(&mut self, id: BlockId) {
+        let block = &mut self.blocks[id.index()];
+        block.health = Health::Dead;
+        let first = block.first_local.take();
+        self.unlink_exits(first);
     }
 }

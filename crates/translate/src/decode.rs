@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use iced_x86::{
-    Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register,
+    Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register,
     RflagsBits,
 };
 use tidelock_protocol::counted::Update;
@@ -20,6 +20,7 @@ use crate::revealing::{is_emulated, prefix_count};
 
 pub const MAX_INSTRUCTION_BYTES: u64 = 15;
 const MAX_SIDE_EXITS: usize = 8;
+pub const MAX_LEAN_BRANCHES: usize = 64;
 
 // Roughly how many plain instructions a processor could have run in the same time.
 const PAUSE_WEIGHT: u32 = 128;
@@ -50,11 +51,24 @@ pub fn code<'a>(address: u64, bytes: usize) -> &'a [u8] {
     unsafe { core::slice::from_raw_parts(address as *const u8, bytes) }
 }
 
-/// Decodes up to `max_count` instructions of the block at `start`. `watch` is called for each page
+/// Where a block ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    Instruction,
+    Block,
+    /// It also runs on through calls and backward branches, but only up to this address.
+    LeanBlock(u64),
+}
+
+pub fn is_call(instruction: &Instruction) -> bool {
+    matches!(instruction.code(), Code::Call_rel32_64 | Code::Call_rm64)
+}
+
+/// Decodes the block at `start`. `watch` is called for each page
 /// before it is read, and fails with an address that can't be executed.
 pub fn decode_block(
     start: u64,
-    max_count: usize,
+    extent: Extent,
     into: &mut Table<Decoded>,
     mut watch: impl FnMut(u64) -> Result<(), u64>,
 ) -> Result<(), u64> {
@@ -65,7 +79,7 @@ pub fn decode_block(
         Decoder::with_ip(64, code(start, (end - start) as usize), start, DecoderOptions::NONE)
     };
     let (mut decoder, mut side_exits) = (decoder_up_to(page_end), 0);
-    while into.len() < max_count && decoder.can_decode() {
+    while decoder.can_decode() {
         let mut instruction = decoder.decode();
         let is_across = decoder.last_error() == DecoderError::NoMoreBytes
             && !is_invalid_alone(code(instruction.ip(), (page_end - instruction.ip()) as usize));
@@ -81,11 +95,17 @@ pub fn decode_block(
             false => 0,
         };
         into.push(Decoded { instruction, displacement_at });
-        let goes_on = match instruction.flow_control() {
-            FlowControl::Next => true,
-            FlowControl::ConditionalBranch => {
+        let goes_on = match (extent, instruction.flow_control()) {
+            (Extent::Instruction, _) => false,
+            (Extent::LeanBlock(end), _) if instruction.next_ip() >= end => false,
+            (_, FlowControl::Next) => true,
+            (Extent::Block, FlowControl::ConditionalBranch) => {
                 side_exits += 1;
                 !is_backward(&instruction) && side_exits < MAX_SIDE_EXITS
+            }
+            (Extent::LeanBlock(_), flow) if flow == FlowControl::ConditionalBranch || is_call(&instruction) && crate::knob(3) != 0 => {
+                side_exits += 1;
+                side_exits < crate::knob(2) as usize
             }
             _ => false,
         };
@@ -139,6 +159,16 @@ pub fn end_of(block: &[Decoded]) -> u64 {
     let goes_on = matches!(last.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch);
     let is_near = page_end - last.next_ip() < MAX_INSTRUCTION_BYTES;
     if goes_on && is_near { page_end } else { last.next_ip() }
+}
+
+/// Whether one of the instructions that begin with `bytes` begins at `address`.
+pub fn leads_to(bytes: Range<u64>, address: u64) -> bool {
+    let code = code(bytes.start, (bytes.end - bytes.start) as usize);
+    let mut decoder = Decoder::with_ip(64, code, bytes.start, DecoderOptions::NONE);
+    while decoder.ip() < address && decoder.can_decode() {
+        _ = decoder.decode();
+    }
+    decoder.ip() == address
 }
 
 pub fn is_backward(branch: &Instruction) -> bool {

@@ -4,11 +4,13 @@
 use crate::decode::{self, Decoded};
 use crate::least;
 use crate::region::*;
+use crate::targets::JumpTables;
 
 pub const RAX: u8 = 0;
 pub const RCX: u8 = 1;
 pub const R11: u8 = 11;
 pub const JMP: &[u8] = &[0xe9];
+pub const JNZ: &[u8] = &[0x0f, 0x85];
 pub const SHORT_JMP: u8 = 0xeb;
 pub const JRCXZ: u8 = 0xe3;
 
@@ -26,6 +28,8 @@ pub enum Edge {
     Counted,
     /// Counted too, and looked up in the jump table.
     Indirect,
+    /// By a [lean](crate::lean) block's real `call`, with the guest's return address in `r11`.
+    Call,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,7 +59,7 @@ pub enum Reason {
 pub struct Exit {
     pub target: u64,
     pub reason: Reason,
-    /// It stays within a page, whose blocks live and die together, so it is never unlinked.
+    /// It stays within a page, whose blocks become suspect together, so only its target's death unlinks it.
     pub is_local: bool,
     /// The offset of the displacement that leads to the stub, or zero if it may not be linked.
     pub site: u32,
@@ -64,7 +68,8 @@ pub struct Exit {
     pub next_incoming: Option<core::num::NonZeroU32>,
 }
 
-/// What a fault means in the code from `offset` up to the next mark.
+/// What a fault means in the code from `offset` up to the next mark. In a lean block each instruction's translation
+/// begins with a mark or lies among copies, and the registers there are the guest's, unless the mark says otherwise.
 #[derive(Clone, Copy)]
 pub struct Mark {
     pub guest: u64,
@@ -82,25 +87,35 @@ pub enum MarkKind {
     AliasedString,
     /// One instruction. The guest's value of this register is in [`SAVED_BASE`].
     Borrowed(u8),
-    /// An indirect branch. The guest's `rcx` and `r11` are in their slots.
-    Branch,
+    /// A call, a return or an indirect jump. The guest's `r11` is in its slot.
+    Branch {
+        /// Whether `rcx` is in its slot too.
+        borrows_rcx: bool,
+        /// For a real call, the length of the guest's instruction. Else zero.
+        call_bytes: u8,
+    },
+    /// No instruction of the guest's. It can't fault, and the registers are never the guest's.
+    Own,
 }
 
 pub struct Emitter {
     pub region: Region,
     /// See [`crate::Translator::new`].
     pub is_counted: bool,
+    /// Whether the code that runs now, and that is written now, is [lean](crate::lean).
+    pub is_lean: bool,
     /// See [`tidelock_protocol::counted::Slice::hastens_pauses`]. The cache is flushed when it changes.
     pub hastens_pauses: bool,
     code_end: u32,
     stubs_end: u32,
     /// The first is where an indirect branch goes whose target isn't in the jump table.
     pub exits: Table<Exit>,
-    marks: Table<Mark>,
+    pub marks: Table<Mark>,
     /// Return addresses, for `push` to read.
     constants: Table<u64>,
-    /// The jump table has two to this power entries.
-    pub jump_table_bits: u32,
+    pub jump_tables: JumpTables,
+    /// The code that all lean returns share, or zero.
+    pub return_routine: u32,
 }
 
 /// How much an [`Emitter`] had written at some time.
@@ -120,27 +135,30 @@ impl Emitter {
         Self {
             region,
             is_counted,
+            is_lean: false,
             hastens_pauses: false,
             code_end: CODE,
             stubs_end: STUBS,
             exits: allocator.table(1 << 23),
             marks: allocator.table(1 << 23),
             constants: allocator.table(1 << 21),
-            jump_table_bits: 0,
+            jump_tables: JumpTables::new(allocator),
+            return_routine: 0,
         }
     }
 
-    pub fn reset(&mut self, jump_table_bits: u32) {
+    pub fn reset(&mut self) {
         // No block starts at zero, which stands for "none".
         self.roll_back(Checkpoint { code_end: CODE + 64, stubs_end: STUBS, lengths: [0; 3] });
-        self.jump_table_bits = jump_table_bits;
         self.stub(Reason::Goto(Edge::Indirect), 0, 0, false);
-        (0..1 << jump_table_bits).for_each(|guest| self.set_jump_target(guest, Self::MISS));
+        self.jump_tables.clear();
+        self.return_routine = 0;
     }
 
     pub fn is_nearly_full(&self) -> bool {
         self.code_end > STUBS - RESERVE_BYTES
-            || self.stubs_end > JUMP_TABLE - RESERVE_BYTES
+            || self.stubs_end > JUMP_TABLES - RESERVE_BYTES
+            || self.jump_tables.room() < RESERVE_ITEMS
             || self.exits.room().min(self.marks.room()).min(self.constants.room()) < RESERVE_ITEMS
     }
 
@@ -156,9 +174,16 @@ impl Emitter {
         self.constants.truncate(lengths[2]);
     }
 
-    pub fn set_jump_target(&mut self, guest: u64, entry: u32) {
-        let index = guest as u32 % (1 << self.jump_table_bits);
-        self.region.set_word(JUMP_TABLE + 8 * index, self.region.address(entry));
+    /// Has `write` replace the code at `offset`.
+    pub fn overwrite(&mut self, offset: u32, write: impl FnOnce(&mut Self)) {
+        let end = core::mem::replace(&mut self.code_end, offset);
+        write(self);
+        self.code_end = end;
+    }
+
+    /// Where the displacement at `site` points.
+    pub fn aim_of(&self, site: u32) -> u32 {
+        u32::from_le_bytes(self.region.read(site)).wrapping_add(site + 4)
     }
 
     /// Points the displacement at `site` to `target`.
@@ -252,6 +277,13 @@ impl Emitter {
         }
     }
 
+    /// What follows is the translation of the instruction at `guest`, and can't fault.
+    pub fn mark_if_lean(&mut self, guest: u64) {
+        if self.is_lean {
+            self.mark(guest, MarkKind::Rewritten);
+        }
+    }
+
     pub fn mark_at(&self, offset: u32) -> Mark {
         self.marks[self.marks.partition_point(|mark| mark.offset <= offset) - 1]
     }
@@ -260,6 +292,12 @@ impl Emitter {
     pub fn exit(&mut self, opcode: &[u8], reason: Reason, target: u64) {
         let stub = self.stub(reason, target, 0, false);
         self.relative(opcode, stub, &[]);
+    }
+
+    /// Stands for the instruction at `guest`, which is left to the caller of the translator.
+    pub fn refuse(&mut self, reason: Reason, guest: u64) {
+        self.mark_if_lean(guest);
+        self.exit(JMP, reason, guest);
     }
 
     /// A branch that leaves the cache until it is linked to its target's block.
@@ -274,6 +312,9 @@ impl Emitter {
         let exit = Exit { target, reason, is_local, site, stub, next_incoming: None };
         let number = self.exits.push(exit);
         core::mem::swap(&mut self.code_end, &mut self.stubs_end);
+        if reason == Reason::Goto(Edge::Call) {
+            self.finish_call();
+        }
         self.relative(&[0xc7, 0x05], EXIT_NUMBER, &number.to_le_bytes()); // mov [exit], number
         self.relative(&[0xff, 0x25], GATE, &[]); // jmp [gate]
         core::mem::swap(&mut self.code_end, &mut self.stubs_end);

@@ -8,7 +8,7 @@
 //! **The count is a function of the guest's instructions alone,** never of what the cache holds.
 //! Backward branches, calls, returns, indirect branches and running into the next page each charge
 //! the weight of the block that they lead to. Every loop has one of those. A native guest's
-//! translations have weights of their own, in `least`.
+//! translations have weights of their own, in `least`, or are `lean` and count nothing.
 
 #![no_std]
 #![allow(unsafe_code)]
@@ -16,8 +16,11 @@
 extern crate alloc;
 
 mod cache;
+mod branches;
 mod decode;
 mod emit;
+mod heads;
+mod lean;
 mod least;
 mod pages;
 mod probe;
@@ -25,13 +28,15 @@ mod region;
 pub mod revealing;
 mod rewrite;
 mod run;
+mod targets;
 mod undefined;
 
 use tidelock_protocol::counted::{CodePage, Cycle, Update};
 
 pub use decode::{build_decoder_tables, may_fault, repeated_store};
 pub use region::REGION_BYTES;
-pub use run::Translator;
+pub use run::{Interruption, Translator};
+pub use targets::knob;
 
 /// The real process in which the guest and the translator run.
 ///

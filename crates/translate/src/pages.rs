@@ -11,7 +11,7 @@ use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use crate::Process;
-use crate::cache::{BlockId, Cache, Health};
+use crate::cache::{Block, BlockId, Cache, Health};
 use crate::decode::page_of;
 
 /// A page that has been written this often holds variables, and is treated as aliased. That changes no counted work.
@@ -51,6 +51,15 @@ impl Cache {
         }
     }
 
+    /// The live blocks that lie wholly in the page of `address`, which is watched.
+    pub fn blocks_in_page(&self, address: u64) -> impl Iterator<Item = &Block> {
+        let page = self.pages[self.page_index(address).expect("the page is watched")];
+        let block = |id: Option<BlockId>| id.map(|id| &self.blocks[id.index()]);
+        let next = move |last: &&Block| block(last.next_in_page[usize::from(last.guest < page.address)]);
+        let blocks = core::iter::successors(block(page.first_block), next);
+        blocks.filter(|block| block.health == Health::Live && !block.is_in_two_pages())
+    }
+
     pub fn add_to_pages(&mut self, id: BlockId) {
         let block = &self.blocks[id.index()];
         let first = self.page_index(block.guest).expect("the page is watched");
@@ -80,17 +89,19 @@ impl Cache {
         match found {
             Err(index) => self.pages.insert(index, page),
             Ok(index) => {
-                let old = self.pages[index];
-                let mut has_changed = old.kind.is_aliased
+                let old = core::mem::replace(&mut self.pages[index], page);
+                let is_other_kind = old.kind.is_aliased
                     || kind.is_aliased
                     || old.kind.runs_natively != kind.runs_natively;
+                // A block in two pages has died already.
                 self.for_blocks(old, |cache, id| {
-                    has_changed = has_changed || cache.blocks[id.index()].has_changed();
+                    let block = &mut cache.blocks[id.index()];
+                    if is_other_kind || block.has_changed() {
+                        return cache.kill(id);
+                    }
+                    block.health = Health::Live;
+                    block.next_in_page[0] = cache.pages[index].first_block.replace(id);
                 });
-                let health = if has_changed { Health::Dead } else { Health::Live };
-                self.for_blocks(old, |cache, id| cache.blocks[id.index()].health = health);
-                let first_block = old.first_block.filter(|_| !has_changed);
-                self.pages[index] = Page { first_block, ..page };
             }
         }
         Ok(kind)

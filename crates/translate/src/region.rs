@@ -10,12 +10,15 @@ pub const REGION_BYTES: u64 = 1 << 30;
 // Offsets in the region. Blocks come first, and then the stubs by which they leave.
 pub const CODE: u32 = 0;
 pub const STUBS: u32 = 128 << 20;
-/// The targets of indirect branches, by the low bits of the guest's address.
-pub const JUMP_TABLE: u32 = 256 << 20;
-pub const MAX_JUMP_TABLE_ENTRIES: u32 = 1 << 16;
+/// The two tables of [`crate::targets`].
+pub const JUMP_TABLES: u32 = 256 << 20;
+pub const JUMP_TABLE_BYTES: u32 = 8 << 16;
+/// The table of [`crate::lean`].
+pub const RETURNS: u32 = JUMP_TABLES + 2 * JUMP_TABLE_BYTES;
+pub const RETURNS_BYTES: u32 = 1 << 16;
 
 // The slots: words that translated code reads and writes.
-const SLOTS: u32 = JUMP_TABLE + 8 * MAX_JUMP_TABLE_ENTRIES;
+const SLOTS: u32 = RETURNS + RETURNS_BYTES;
 pub const SAVED_RCX: u32 = SLOTS;
 pub const SAVED_R11: u32 = SLOTS + 8;
 /// The register that stands in for `rip` in an operand.
@@ -26,6 +29,8 @@ pub const EXIT_NUMBER: u32 = SLOTS + 24;
 pub const LAST_BRANCH: u32 = SLOTS + 32;
 pub const GATE: u32 = SLOTS + 40;
 pub const STRING_BYTES: u32 = SLOTS + 48;
+/// Where a lean return lands whose address isn't among the [`RETURNS`].
+pub const UNKNOWN_RETURN: u32 = SLOTS + 56;
 /// They are 32 bits wide, and run up from below zero. A single one would make every block wait for
 /// the store of the block before it.
 pub const COUNTERS: u32 = SLOTS + 64;

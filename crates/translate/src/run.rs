@@ -13,11 +13,11 @@ use tidelock_protocol::counted::Slice;
 use tidelock_protocol::registers::Registers;
 
 use crate::cache::Cache;
-use crate::decode::{self, Decoded, STRING_BYTES_PER_UNIT};
+use crate::decode::{self, Decoded, Extent, STRING_BYTES_PER_UNIT};
 use crate::emit::{Checkpoint, Edge, MarkKind, Reason};
 use crate::probe::{Finding, Probe};
 use crate::region::*;
-use crate::{Process, Stop, rewrite};
+use crate::{Process, Stop, heads, rewrite};
 
 /// A longer string instruction is run in parts, between which its slice can end.
 const MAX_STEP_ELEMENTS: u64 = 1 << 16;
@@ -39,6 +39,17 @@ pub struct Translator {
     stepped_work: u64,
     is_flush_wanted: bool,
     debugger_step: DebuggerStep,
+}
+
+/// Where a signal has found a lean translation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interruption {
+    /// All registers but `rip` are the guest's, and this is its `rip`. The slice may end here.
+    At(u64),
+    /// Some registers are borrowed. Within a few instructions the answer is another, and none of those reads the trap flag.
+    Between,
+    /// It is about to leave the cache, or is in a string instruction that must run to its end.
+    Leaving,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,8 +127,37 @@ impl Translator {
         self.slice.is_some()
     }
 
+    /// A native guest's thread starts to run from [lean](crate::lean) translations. Its slice has no work, and no end
+    /// unless it [is interrupted](Self::interrupt).
+    pub fn start_lean_slice(&mut self) {
+        assert!(!self.is_counted());
+        self.cache.out.is_lean = true;
+        (self.slice, self.phase) = (Some(Slice::of(1)), Phase::Blocks);
+        (self.arrival, self.step) = ((Edge::Plain, None), None);
+    }
+
+    pub fn is_lean(&self) -> bool {
+        self.cache.out.is_lean
+    }
+
+    /// A signal has come while the code at `rip` was running in a lean slice.
+    pub fn interrupt(&self, rip: u64) -> Interruption {
+        let Some(offset) = self.region.offset_in_code(rip).filter(|_| self.before_step.is_none()) else {
+            return Interruption::Leaving;
+        };
+        let mark = self.cache.out.mark_at(offset);
+        match mark.kind {
+            MarkKind::Copies => Interruption::At(mark.guest + u64::from(offset - mark.offset)),
+            MarkKind::AliasedString => Interruption::Leaving,
+            MarkKind::Own => Interruption::Between,
+            _ if offset == mark.offset => Interruption::At(mark.guest),
+            _ => Interruption::Between,
+        }
+    }
+
     /// A thread starts to run, at any instruction.
     pub fn start_slice(&mut self, slice: Slice) {
+        self.cache.out.is_lean = false;
         self.is_flush_wanted |= slice.hastens_pauses != self.cache.out.hastens_pauses;
         self.cache.out.hastens_pauses = slice.hastens_pauses;
         let counter = slice.work.wrapping_neg().to_le_bytes();
@@ -137,7 +177,7 @@ impl Translator {
             self.charge_string(&step, registers);
         }
         self.debugger_step = DebuggerStep::None;
-        let Some(Slice { work: start, .. }) = self.slice.take() else { return 0 };
+        let Some(Slice { work: start, .. }) = self.slice.take().filter(|_| !self.is_lean()) else { return 0 };
         let counters = self.region.read::<{ 4 * COUNTER_COUNT }>(COUNTERS);
         let counted = |&bytes| u64::from(u32::from_le_bytes(bytes).wrapping_add(start));
         let in_blocks: u64 = counters.as_chunks().0.iter().map(counted).sum();
@@ -192,9 +232,13 @@ impl Translator {
             self.cache.flush(process);
             self.arrival.1 = None;
         }
+        self.cache.out.prepare_tables();
+        if self.is_lean() && self.cache.out.return_routine == 0 {
+            self.cache.out.write_return_routine();
+        }
         let (edge, exit) = core::mem::replace(&mut self.arrival, (Edge::Plain, None));
         let entry = if self.debugger_step == DebuggerStep::Taken && self.step.is_none() {
-            if edge == Edge::Plain || self.phase != Phase::Blocks {
+            if edge == Edge::Plain || self.is_lean() || self.phase != Phase::Blocks {
                 self.debugger_step = DebuggerStep::None;
                 return Err(Stop::Stepped);
             }
@@ -227,7 +271,7 @@ impl Translator {
                 }
             }
             Reason::Stale(edge) => {
-                rewrite::undo_comparison(self.region, registers);
+                heads::undo_comparison(self.region, registers);
                 self.cache.drop_stale(exit.target, process);
                 self.arrival = (edge, None);
             }
@@ -261,9 +305,12 @@ impl Translator {
         registers.rip = mark.guest;
         match mark.kind {
             MarkKind::Copies => registers.rip += u64::from(offset - mark.offset),
-            MarkKind::Rewritten | MarkKind::AliasedString => {}
+            // A trap comes after its instruction, and so at the very start of the next.
+            _ if offset == mark.offset => {}
+            MarkKind::Rewritten | MarkKind::AliasedString | MarkKind::Own => {}
             MarkKind::Borrowed(number) => *registers.get_mut(number) = self.region.word(SAVED_BASE),
-            MarkKind::Branch => self.restore_after_branch(registers),
+            MarkKind::Branch { borrows_rcx: true, .. } => self.restore_after_branch(registers),
+            MarkKind::Branch { .. } => registers.r11 = self.region.word(SAVED_R11),
         }
         registers.rcx += self.rest().map_or(0, |rest| rest.elements);
         true
@@ -296,7 +343,7 @@ impl Translator {
         registers: &mut Registers,
         process: &mut impl Process,
     ) -> bool {
-        registers.rip = registers.r11;
+        registers.rip = self.cache.out.missed_target(registers.r11);
         self.restore_after_branch(registers);
         if (registers.rip << 16).cast_signed() >> 16 == registers.rip.cast_signed() {
             return true;
@@ -314,7 +361,7 @@ impl Translator {
         process: &mut impl Process,
     ) -> Result<Instruction, u64> {
         let watch = |address| self.cache.watch(address, process).map(drop);
-        decode::decode_block(guest, 1, &mut self.decoded, watch)?;
+        decode::decode_block(guest, Extent::Instruction, &mut self.decoded, watch)?;
         Ok(self.decoded[0].instruction)
     }
 
@@ -397,9 +444,9 @@ impl Translator {
 
     fn translate_charge(&mut self, guest: u64, process: &mut impl Process) -> Result<u32, u64> {
         let watch = |address| self.cache.watch(address, process).map(drop);
-        decode::decode_block(guest, usize::MAX, &mut self.decoded, watch)?;
+        decode::decode_block(guest, Extent::Block, &mut self.decoded, watch)?;
         self.before_step = Some(self.cache.out.checkpoint());
-        Ok(rewrite::charge(&mut self.cache.out, &self.decoded))
+        Ok(heads::charge(&mut self.cache.out, &self.decoded))
     }
 
     fn finish_step(&mut self, step: &Step, registers: &mut Registers) {

@@ -6,6 +6,7 @@ use std::ffi::c_void;
 use std::ops::Range;
 use std::ptr::null_mut;
 
+use iced_x86::Mnemonic;
 use libc::*;
 use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::registers::Registers;
@@ -47,6 +48,10 @@ pub struct Machine {
     fault: Fault,
     pub is_aliased: bool,
     pub breakpoint: Option<u64>,
+    /// Whether lean translations are stepped now and then, to be interrupted.
+    pub is_interrupted: bool,
+    /// Whether the last fault was the trap flag's.
+    pub has_stepped: bool,
 }
 
 thread_local! {
@@ -93,6 +98,8 @@ fn prepare_thread() -> Vec<u8> {
         fault,
         is_aliased: false,
         breakpoint: None,
+        is_interrupted: false,
+        has_stepped: false,
     };
     blank.run();
     blank.vectors
@@ -114,6 +121,7 @@ extern "C" fn swap(signal: i32, info: &siginfo_t, context: &mut ucontext_t) {
     let is_write =
         context.gregs[REG_TRAPNO as usize] == 14 && context.gregs[REG_ERR as usize] & 2 != 0;
     machine.fault = Fault { signal, address: address as u64, is_write };
+    machine.has_stepped = signal == SIGTRAP && info.si_code == TRAP_TRACE;
     std::mem::swap(&mut machine.registers, registers);
     machine.vectors.swap_with_slice(vectors);
 }
@@ -149,6 +157,8 @@ impl Machine {
             fault,
             is_aliased: program.is_aliased,
             breakpoint: None,
+            is_interrupted: false,
+            has_stepped: false,
         }
     }
 
@@ -159,6 +169,13 @@ impl Machine {
         unsafe { std::arch::asm!("int3 /* {} */", in(reg) &raw mut *self) };
         self.registers.flags = self.registers.flags & OWN_FLAGS | FIXED_FLAGS;
         self.fault
+    }
+
+    /// Whether the guest's instruction at `rip` would see the trap flag, or take long with it.
+    pub fn minds_steps(&self, rip: u64) -> bool {
+        let instruction = iced_x86::Decoder::new(64, memory(rip..CODE.end), 0).decode();
+        matches!(instruction.mnemonic(), Mnemonic::Pushf | Mnemonic::Pushfq | Mnemonic::Popfq)
+            || instruction.is_string_instruction()
     }
 
     pub fn is_at_indirect_call(&self) -> bool {

@@ -1,7 +1,7 @@
 //! The translator against the real processor. A random program is run directly, and then twice from
 //! translations, in slices that end anywhere. All three must end with the same fault, registers and
 //! memory. The second translated run is flushed, stepped and halted at random, and must
-//! count the same as the first.
+//! count the same as the first. Lean translations, which are interrupted anywhere, must end the same too.
 
 #![allow(unsafe_code)]
 
@@ -14,10 +14,12 @@ use fastrand::Rng;
 use proptest::prelude::*;
 use tidelock_protocol::counted::Slice;
 use tidelock_protocol::registers::Registers;
-use tidelock_translate::{Stop, Translator};
+use tidelock_translate::{Interruption, Stop, Translator};
 
 use self::machine::{Fault, GATE, Machine};
 use self::program::Program;
+
+const TRAP_FLAG: u64 = 1 << 8;
 
 /// Every machine has the same addresses, so each test holds this.
 static ADDRESSES: Mutex<()> = Mutex::new(());
@@ -77,6 +79,30 @@ fn run_translated(
     }
 }
 
+/// If the run `is_disturbed`, its lean slices end at any instruction, and take turns with metered ones in one cache.
+fn run_lean(machine: &mut Machine, seed: u64, is_disturbed: bool) -> Outcome {
+    // SAFETY: the machine has mapped the region for this.
+    let translator = &mut unsafe { Translator::new(machine::REGION, GATE, false) };
+    fastrand::seed(seed);
+    machine.is_interrupted = is_disturbed;
+    loop {
+        if is_disturbed && fastrand::u8(..4) == 0 {
+            translator.start_slice(Slice::of(fastrand::u32(1..50)));
+        } else {
+            translator.start_lean_slice();
+        }
+        let fault = run_slice(machine, translator, |_, translator, _| {
+            if is_disturbed && fastrand::u8(..64) == 0 {
+                translator.flush();
+            }
+        });
+        translator.end_slice(&machine.registers);
+        if let Some(fault) = fault {
+            return Outcome::of(machine, fault);
+        }
+    }
+}
+
 fn run_slice(
     machine: &mut Machine,
     translator: &mut Translator,
@@ -86,7 +112,14 @@ fn run_slice(
     let stop = loop {
         before_entry(machine, translator, core::mem::take(&mut is_halted));
         match translator.enter(&{ machine.registers }, machine) {
-            Ok(entry) => machine.registers.rip = entry,
+            Ok(entry) => {
+                let is_stepped = machine.is_interrupted
+                    && translator.is_lean()
+                    && fastrand::u8(..4) == 0
+                    && matches!(translator.interrupt(entry), Interruption::At(rip) if !machine.minds_steps(rip));
+                machine.registers.flags |= if is_stepped { TRAP_FLAG } else { 0 };
+                machine.registers.rip = entry;
+            }
             Err(Stop::Stepped) => {
                 is_halted = true;
                 continue;
@@ -94,6 +127,17 @@ fn run_slice(
             Err(stop) => break stop,
         }
         let mut fault = machine.run();
+        while machine.has_stepped {
+            match translator.interrupt(machine.registers.rip) {
+                Interruption::At(rip) if machine.minds_steps(rip) || fastrand::u8(..16) == 0 => {
+                    machine.registers.rip = rip;
+                    return None;
+                }
+                Interruption::At(_) | Interruption::Between => machine.registers.flags |= TRAP_FLAG,
+                Interruption::Leaving => {}
+            }
+            fault = machine.run();
+        }
         let (rip, mut registers) = (machine.registers.rip, machine.registers);
         if rip == GATE {
             let stop = translator.leave(&mut registers, machine);
@@ -205,6 +249,12 @@ proptest! {
             machine.is_aliased = true;
             let aliased = run_translated(machine, seed, false);
             assert_eq!(aliased, (calm, calm_slices), "seed {seed}, as if aliased: {program}");
+            for (is_disturbed, is_aliased) in [(false, false), (true, false), (true, true)] {
+                let machine = &mut Machine::load(&program);
+                machine.is_aliased |= is_aliased;
+                let lean = run_lean(machine, seed, is_disturbed);
+                assert_eq!(lean, expected, "seed {seed}, lean, {is_disturbed}, {is_aliased}: {program}");
+            }
             let flushed = metered_slices(&program, Some(&mut Rng::with_seed(seed)));
             assert_eq!(flushed, metered_slices(&program, None), "seed {seed}, metered: {program}");
         }

@@ -85,18 +85,52 @@ impl Builder<'_> {
             70..100 => self.indirect(),
             100..120 => self.backward(condition),
             120..130 => self.string(),
-            130..145 => {
-                self.code.extend([0xb8 + condition % 4, 1, 2, 3, 4]); // mov register, immediate
-                self.immediates.push(self.code.len() - 4);
-            }
-            145..160 => {
-                self.code.extend([0x01, 0x05 | (condition % 8) << 3, 0, 0, 0, 0]); // add [code], register
-                self.patchers.push(self.code.len() - 4);
-            }
+            130..145 => self.immediate(),
+            145..160 => self.patcher(),
             160..165 => self.code.extend([0xf3, 0x90]), // pause
             165 => self.crash(),
+            166..190 => self.function(),
+            // A branch to `lea rax, [rip]; nop`, which is also the operand of a `mov`.
+            190..196 => self.code.extend([0x70 + condition, 2, 0x48, 0xb8, 0x48, 0x8d, 0x05, 0, 0, 0, 0, 0x90]),
             _ => self.instruction(),
         }
+    }
+
+    fn immediate(&mut self) {
+        self.code.extend([0xb8 + self.random.u8(..4), 1, 2, 3, 4]); // mov register, immediate
+        self.immediates.push(self.code.len() - 4);
+    }
+
+    fn patcher(&mut self) {
+        self.code.extend([0x01, 0x05 | self.random.u8(..8) << 3, 0, 0, 0, 0]); // add [code], register
+        self.patchers.push(self.code.len() - 4);
+    }
+
+    /// A function and then a call of it. It may call another, change the code to which it returns, and read,
+    /// change or drop its return address.
+    fn function(&mut self) {
+        self.code.extend([0xe9, 0, 0, 0, 0]); // jmp past the function
+        let start = self.code.len();
+        let (high, low) = self.register();
+        match self.random.u8(..8) {
+            0 | 1 => self.function(),
+            2 => self.patcher(),
+            3 => self.code.extend([0x48 | high << 2, 0x8b, 0x04 | low << 3, 0x24]), // mov register, [rsp]
+            4 => self.code.extend([0x48, 0x83, 0x04, 0x24, 5]), // add [rsp], the length of the `mov` there
+            5 => self.code.extend([0x40 | high, 0x58 | low, 0x40 | high, 0xff, 0xe0 | low]), // pop; jmp
+            _ => {}
+        }
+        self.code.push(0xc3);
+        let length = (self.code.len() - start) as u32;
+        self.code[start - 4..start].copy_from_slice(&length.to_le_bytes());
+        let address = self.start + start as u64;
+        if self.random.bool() {
+            self.at_address(&[0xe8], address, &[]);
+        } else {
+            self.load(high, low, address);
+            self.code.extend([0x40 | high, 0xff, 0xd0 | low]); // call register
+        }
+        self.immediate();
     }
 
     /// An instruction whose immediate is in the next page, and a loop that changes it.

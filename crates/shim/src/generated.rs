@@ -37,11 +37,11 @@ impl Stays {
     pub const NONE: Self = Self { faults: 0, credit: 0, is_ending: false };
 }
 
-/// Whether to translate the block at `address`. If not, the stay ends and the block runs in place.
+/// Whether to translate a block of a file's code. If not, the stay ends and the block runs in place.
 /// Coverage must see trampolines too, which could.
-pub fn wants_block(address: u64) -> bool {
+pub fn wants_block() -> bool {
     let stays = this().stays.get();
-    if meter::is_on() || coverage::is_on() || host::kernel().touches_generated_code(address) {
+    if coverage::is_on() {
         return true;
     }
     let Some(credit) = stays.credit.checked_sub(FAULTS_A_BLOCK) else { return false };
@@ -67,7 +67,7 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     }
     fn enter(is_in_doubt: bool) {
         let Stays { faults, credit, .. } = this().stays.get();
-        let earned = if is_in_doubt { 1 } else { FAULTS_A_BLOCK };
+        let earned = if is_in_doubt { 1 } else { tidelock_translate::knob(4) };
         let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(earned));
         this().stays.set(Stays { faults, credit, is_ending: false });
         this().calls_to_stay.set(MAX_CALLS.min(faults / FAULTS_A_CALL) as u8);

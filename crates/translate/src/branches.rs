@@ -2,23 +2,47 @@
 
 use iced_x86::{Code, FlowControl, Instruction, Mnemonic};
 
-use crate::Process;
 use crate::decode::{self, code};
 use crate::emit::*;
 use crate::region::*;
 use crate::rewrite::Body;
+use crate::{Process, lean};
 
 const UD2: &[u8] = &[0x0f, 0x0b];
 const HLT: &[u8] = &[0xf4];
 
+/// The branches of a lean block whose targets are known only once all of it has been written.
+#[derive(Default)]
+pub struct Unaimed {
+    /// Where each has its displacement, and the guest's target, unless it is an indirect call.
+    branches: [(u32, Option<u64>); decode::MAX_LEAN_BRANCHES],
+    count: usize,
+}
+
+impl Unaimed {
+    fn write(&mut self, out: &mut Emitter, opcode: &[u8], target: Option<u64>) {
+        out.relative(opcode, Emitter::MISS, &[]);
+        self.branches[self.count] = (out.here() - 4, target);
+        self.count += 1;
+    }
+}
+
 impl Body<'_> {
+    fn jump(&mut self, opcode: &[u8], edge: Edge, target: u64) {
+        if self.inner.binary_search_by_key(&target, |one| one.instruction.ip()).is_ok() {
+            self.unaimed.write(self.out, opcode, Some(target));
+        } else {
+            self.goto(opcode, edge, target);
+        }
+    }
+
     pub fn direct_jump(&mut self, instruction: &Instruction) {
         self.out.mark_if_lean(instruction.ip());
         let target = instruction.near_branch_target();
         let edge =
             if decode::is_backward(instruction) { Edge::Counted } else { self.out.forward() };
         if instruction.is_jcc_short_or_near() {
-            return self.goto(&[0x0f, 0x80 + instruction.condition_code() as u8 - 1], edge, target);
+            return self.jump(&[0x0f, 0x80 + instruction.condition_code() as u8 - 1], edge, target);
         }
         // `loop` and `jrcxz` have only a short form. It is aimed past a short jump, at a long one.
         if instruction.flow_control() == FlowControl::ConditionalBranch {
@@ -30,7 +54,7 @@ impl Body<'_> {
             }
             self.out.put(&[opcode, 2, SHORT_JMP, 5]);
         }
-        self.goto(JMP, edge, target);
+        self.jump(JMP, edge, target);
     }
 
     /// Returns whether control comes back to what is written next.
@@ -107,11 +131,8 @@ impl Body<'_> {
                     self.check_target(instruction.ip());
                 }
                 if self.makes_real_calls() {
-                    let (sites, count) = &mut self.indirect_calls;
                     return self.out.real_call(instruction.next_ip(), RCX, |out, call| {
-                        out.relative(call, Emitter::MISS, &[]);
-                        sites[*count] = out.here() - 4;
-                        *count += 1;
+                        self.unaimed.write(out, call, None)
                     });
                 }
                 self.out.push_constant(instruction.next_ip());
@@ -131,13 +152,22 @@ impl Body<'_> {
         }
     }
 
-    /// Each indirect call has a jump of its own after the block, so that the processor predicts it by itself.
-    pub fn finish_indirect_calls(&mut self) {
-        let (sites, count) = &self.indirect_calls;
-        for &site in &sites[..*count] {
-            self.out.aim(site, self.out.here());
-            self.out.put(&[0x48, 0x89, 0x0c, 0x24]); // mov [rsp], rcx
-            self.out.look_up();
+    /// The block has been written, and its marks begin at this index.
+    pub fn aim_branches(&mut self, first_mark: usize) {
+        for &(site, target) in &self.unaimed.branches[..self.unaimed.count] {
+            let Some(target) = target else {
+                // Each indirect call has a jump of its own, so that the processor predicts it by itself.
+                self.out.aim(site, self.out.here());
+                self.out.put(&[0x48, 0x89, 0x0c, 0x24]); // mov [rsp], rcx
+                self.out.look_up();
+                continue;
+            };
+            match lean::find(&self.out.marks[first_mark..], target) {
+                Some((offset, _)) => self.out.aim(site, offset),
+                None => self
+                    .out
+                    .overwrite(site, |out| out.linkable_exit(&[], Edge::Plain, target, true)),
+            }
         }
     }
 

@@ -8,15 +8,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::decode::{self, Decoded, Extent, code, page_of};
 use crate::emit::{Edge, Emitter, MarkKind, RESERVE_ITEMS};
 use crate::heads::{self, Entries};
-use crate::least;
 use crate::pages::Page;
 use crate::region::{Region, RegionAllocator, Table};
 use crate::rewrite;
-use crate::{Process, Stop};
+use crate::{Alias, Process, Stop, lean, least};
 
 /// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
 const MAX_PROTECTED_PAGES: usize = 1 << 13;
 const MIN_BUCKETS: usize = 1 << 11;
+const RECENT_ENTRIES: usize = 64;
 const MAX_BLOCKS: usize = 1 << 21;
 /// A cache with more blocks, live or dead, is not kept for the next program. These take some 16 MiB.
 const MAX_KEPT_BLOCKS: usize = 1 << 16;
@@ -46,8 +46,10 @@ pub enum Health {
 #[derive(Clone, Copy)]
 pub struct Block {
     pub guest: u64,
+    /// Of the bytes on which it depends, of which so many lie before `guest`.
     hash: u64,
     bytes: u16,
+    bytes_before: u16,
     pub health: Health,
     /// A native guest may have two blocks at one address: a [lean](crate::lean) one, and one that counts.
     is_lean: bool,
@@ -69,6 +71,7 @@ impl Block {
             guest: guest.start,
             hash: xxh3_64(code(guest.start, bytes.into())),
             bytes,
+            bytes_before: 0,
             health: Health::Live,
             is_lean,
             entries,
@@ -81,17 +84,29 @@ impl Block {
         }
     }
 
+    fn bytes(&self) -> Range<u64> {
+        let start = self.guest - u64::from(self.bytes_before);
+        start..start + u64::from(self.bytes)
+    }
+
     fn marks(&self) -> Range<usize> {
         self.first_mark as usize..self.first_mark as usize + usize::from(self.mark_count)
     }
 
     pub fn is_in_two_pages(&self) -> bool {
-        page_of(self.guest) != page_of(self.guest + u64::from(self.bytes) - 1)
+        page_of(self.guest) != page_of(self.bytes().end - 1)
     }
 
     pub fn has_changed(&self) -> bool {
-        xxh3_64(code(self.guest, self.bytes.into())) != self.hash
+        xxh3_64(code(self.bytes().start, self.bytes.into())) != self.hash
     }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Recent {
+    guest: u64,
+    is_lean: bool,
+    entry: Option<NonZeroU32>,
 }
 
 pub struct Cache {
@@ -100,7 +115,12 @@ pub struct Cache {
     buckets: Table<Option<BlockId>>,
     /// In order of address.
     pub pages: Table<Page>,
+    /// Those of watched pages, with each one's page. In order of the alias's address.
+    pub aliases: Table<(Alias, u64)>,
     pub protected_pages: usize,
+    /// The plain entries at which threads have lately gone on, mostly after a syscall. A look at the buckets would
+    /// take three misses of the processor's caches.
+    recent: [Recent; RECENT_ENTRIES],
 }
 
 impl Cache {
@@ -110,7 +130,9 @@ impl Cache {
             blocks: allocator.table(MAX_BLOCKS),
             buckets: allocator.table(MAX_BLOCKS),
             pages: allocator.table(1 << 18),
+            aliases: allocator.table(1 << 18),
             protected_pages: 0,
+            recent: [Recent::default(); _],
         };
         cache.reset();
         cache
@@ -177,6 +199,31 @@ impl Cache {
         }
     }
 
+    /// As [`Self::entry`], for a thread that comes from the kernel.
+    pub fn plain_entry(
+        &mut self,
+        guest: u64,
+        decoded: &mut Table<Decoded>,
+        process: &mut impl Process,
+    ) -> Result<u32, Stop> {
+        let (index, is_lean) = ((guest ^ guest >> 6) as usize % RECENT_ENTRIES, self.out.is_lean);
+        let recent = self.recent[index];
+        if let Some(entry) = recent
+            .entry
+            .filter(|_| (recent.guest, recent.is_lean) == (guest, is_lean) && crate::knob(3) != 0)
+        {
+            return Ok(entry.get());
+        }
+        let entry = self.entry(guest, Edge::Plain, None, decoded, process)?;
+        self.recent[index] = Recent { guest, is_lean, entry: NonZeroU32::new(entry) };
+        Ok(entry)
+    }
+
+    /// Some blocks have been unlinked.
+    pub fn forget_recent(&mut self) {
+        self.recent.fill(Recent::default());
+    }
+
     /// Where control goes that comes to `guest` by `edge`, from `exit` if it comes from the cache.
     /// The next time, it goes there by itself.
     pub fn entry(
@@ -220,7 +267,8 @@ impl Cache {
     ) -> Result<BlockId, Stop> {
         let not_executable = |address| Stop::NotExecutable { address };
         let mut extent = Extent::Block;
-        if self.out.is_lean && !self.watch(guest, process).map_err(not_executable)?.is_aliased {
+        let page = self.watch(guest, process).map_err(not_executable)?;
+        if self.out.is_lean && !page.is_aliased {
             let (mut next_start, mut tail) = (u64::MAX, None);
             for block in self.blocks_in_page(guest).filter(|block| block.is_lean) {
                 if block.guest > guest {
@@ -233,40 +281,31 @@ impl Cache {
             if let Some(tail) = tail {
                 return Ok(self.insert(tail));
             }
+            // An instruction that reaches into the next page may not be able to run natively.
+            let is_inside = page_of(guest + decode::MAX_INSTRUCTION_BYTES) == page_of(guest);
+            if page.runs_natively && is_inside && !process.wants_block() {
+                return Err(Stop::Declined);
+            }
             extent = Extent::LeanBlock(next_start);
-        }
-        if !process.wants_block(guest) {
-            return Err(Stop::Declined);
         }
         let block =
             self.translate(guest, edge, extent, decoded, process).map_err(not_executable)?;
         Ok(self.insert(block))
     }
 
-    /// The part of a lean block from the instruction at `guest` on, as a block that shares its code. That code stays
-    /// right when earlier bytes change, since it leads back to those only by exits.
+    /// The part of a lean block from the instruction at `guest` on, as a block that shares its code and dies with it.
     fn tail_of(&self, block: &Block, guest: u64) -> Option<Block> {
-        let end = block.guest + u64::from(block.bytes);
-        if guest >= end {
+        let bytes = block.bytes();
+        if guest >= bytes.end {
             return None;
         }
-        let marks = &self.out.marks[block.marks()];
-        let index = marks.partition_point(|mark| mark.guest < guest);
-        let offset = match marks.get(index) {
-            // An entry for a call or an indirect branch comes only before a block's first instruction.
-            Some(mark) if mark.guest == guest => mark.offset,
-            Some(next) => {
-                let copies = marks[..index].last().filter(|mark| mark.kind == MarkKind::Copies)?;
-                let offset = copies.offset + (guest - copies.guest) as u32;
-                (offset < next.offset
-                    && decode::leads_to(copies.guest.max(block.guest)..end, guest))
-                .then_some(offset)?
-            }
-            None => return None,
-        };
+        let (offset, known) = lean::find(&self.out.marks[block.marks()], guest)?;
         let mut entries = Entries::default();
         entries[Edge::Plain] = offset;
-        Some(Block::new(guest..end, entries, true, block.marks()))
+        let (bytes_before, first_incoming, first_local) =
+            ((guest - bytes.start) as u16, None, None);
+        let tail = Block { guest, bytes_before, entries, first_incoming, first_local, ..*block };
+        (known == guest || decode::leads_to(known..bytes.end, guest)).then_some(tail)
     }
 
     fn translate(

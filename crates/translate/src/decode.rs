@@ -56,7 +56,7 @@ pub fn code<'a>(address: u64, bytes: usize) -> &'a [u8] {
 pub enum Extent {
     Instruction,
     Block,
-    /// It also runs on through calls and backward branches, but only up to this address.
+    /// It also runs on through calls, backward branches, and any branch past which another leads, but only up to this address.
     LeanBlock(u64),
 }
 
@@ -79,6 +79,7 @@ pub fn decode_block(
         Decoder::with_ip(64, code(start, (end - start) as usize), start, DecoderOptions::NONE)
     };
     let (mut decoder, mut side_exits) = (decoder_up_to(page_end), 0);
+    let mut targets = [0; MAX_LEAN_BRANCHES];
     while decoder.can_decode() {
         let mut instruction = decoder.decode();
         let is_across = decoder.last_error() == DecoderError::NoMoreBytes
@@ -103,11 +104,14 @@ pub fn decode_block(
                 side_exits += 1;
                 !is_backward(&instruction) && side_exits < MAX_SIDE_EXITS
             }
-            (Extent::LeanBlock(_), flow)
-                if flow == FlowControl::ConditionalBranch || is_call(&instruction) =>
-            {
+            (Extent::LeanBlock(_), flow) => {
+                let is_reached = flow == FlowControl::ConditionalBranch
+                    || is_call(&instruction)
+                    || crate::knob(2) != 0
+                        && targets[..side_exits].contains(&instruction.next_ip());
+                targets[side_exits] = instruction.near_branch_target();
                 side_exits += 1;
-                side_exits < MAX_LEAN_BRANCHES
+                is_reached && side_exits < MAX_LEAN_BRANCHES
             }
             _ => false,
         };

@@ -24,6 +24,19 @@ fn entry_in_returns(guest: u64) -> u32 {
     RETURNS + (guest as u32).wrapping_mul(RETURN_BYTES) % RETURNS_BYTES
 }
 
+/// Where the block with these `marks` has the translation of an instruction at `guest`, if one begins there. Also
+/// returns the address of an instruction from which all up to it are copies.
+pub fn find(marks: &[Mark], guest: u64) -> Option<(u32, u64)> {
+    let index = marks.partition_point(|mark| mark.guest < guest || mark.kind == MarkKind::Own);
+    let next = marks.get(index)?;
+    if next.guest == guest {
+        return Some((next.offset, guest));
+    }
+    let copies = marks[..index].last().filter(|mark| mark.kind == MarkKind::Copies)?;
+    let offset = copies.offset + (guest - copies.guest) as u32;
+    (offset < next.offset).then_some((offset, copies.guest))
+}
+
 impl Emitter {
     /// The entry for `edge` to `guest`, which runs on into what is written next.
     pub fn lean_entry(&mut self, guest: u64, edge: Edge) -> u32 {

@@ -6,6 +6,7 @@
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
 
 use crate::Process;
+use crate::branches::Unaimed;
 use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
 use crate::heads::{Entries, compare, head};
@@ -24,9 +25,13 @@ pub fn block(
     let (mut entries, is_counted) = (head(out, block, edge, is_aliased), out.is_counted);
     let (start, last) = (block[0].instruction.ip(), &block[block.len() - 1].instruction);
     let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
-    let mut body = Body { page, is_aliased, is_step: false, ..Body::of_step(out) };
+    let (inner, first_mark) = (
+        if out.is_lean && !is_aliased && crate::knob(1) != 0 { block } else { &[] },
+        out.marks.len(),
+    );
+    let mut body = Body { page, inner, is_aliased, is_step: false, ..Body::of_step(out) };
     body.block(part_to_translate(block, process), process);
-    body.finish_indirect_calls();
+    body.aim_branches(first_mark);
     if is_aliased && !out.is_lean {
         let mut checked = |edge, onward| {
             let entry = out.here();
@@ -87,35 +92,41 @@ pub struct Body<'a> {
     is_aliased: bool,
     pub is_step: bool,
     runs_any_instruction: bool,
-    /// The displacements of the real calls that stand for indirect ones, and how many there are.
-    pub indirect_calls: ([u32; decode::MAX_LEAN_BRANCHES], usize),
+    /// The instructions to which a branch of this block leads with no exit.
+    pub inner: &'a [Decoded],
+    pub unaimed: Unaimed,
 }
 
 impl<'a> Body<'a> {
     fn of_step(out: &'a mut Emitter) -> Self {
-        let indirect_calls = ([0; _], 0);
         Self {
             out,
             page: None,
             is_aliased: false,
             is_step: true,
             runs_any_instruction: false,
-            indirect_calls,
+            inner: &[],
+            unaimed: Unaimed::default(),
         }
     }
 
     fn block(&mut self, block: &[Decoded], process: &mut impl Process) {
         // A store may change the very next instruction, so aliased code is compared again after each.
-        let is_aliased = self.is_aliased;
+        let (is_aliased, mut goes_on) = (self.is_aliased, true);
         for run in block.split_inclusive(|one| is_aliased && decode::may_store(&one.instruction)) {
             if run[0].instruction.ip() != block[0].instruction.ip() {
                 compare(self.out, run, Edge::Plain);
             }
-            if !(0..run.len()).all(|at| self.instruction(&run[at], &run[at + 1..], process)) {
-                return;
+            for at in 0..run.len() {
+                goes_on = self.instruction(&run[at], &run[at + 1..], process);
+                if !goes_on && self.inner.is_empty() {
+                    return;
+                }
             }
         }
-        self.fall_through(&block[block.len() - 1].instruction);
+        if goes_on {
+            self.fall_through(&block[block.len() - 1].instruction);
+        }
     }
 
     pub fn is_local(&self, target: u64) -> bool {

@@ -192,6 +192,11 @@ impl Translator {
         self.cache.suspect(range, process);
     }
 
+    /// No answer that [`Process::sole_alias`] has given holds any more.
+    pub fn invalidate_shared(&mut self, process: &mut impl Process) {
+        self.cache.suspect_shared(process);
+    }
+
     /// Code that will go on where it is has faulted on a write to `address`. Returns true if only our watch
     /// on that page was in the way.
     pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {
@@ -248,6 +253,8 @@ impl Translator {
             self.translate_charge(registers.rip, process)
         } else if self.prepare_step(registers, process)? {
             self.translate_step(registers, process)
+        } else if edge == Edge::Plain && exit.is_none() {
+            Ok(self.cache.plain_entry(registers.rip, &mut self.decoded, process)?)
         } else {
             let entry = self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process)?;
             Ok(entry)

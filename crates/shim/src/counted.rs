@@ -17,7 +17,7 @@ use tidelock_protocol::layout::{
     SYSCALL_ENTRY, USER_END,
 };
 use tidelock_protocol::profile::Cost;
-use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
+use tidelock_translate::{Alias, Process, REGION_BYTES, Stop, Translator};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::linux::{self, real};
@@ -25,13 +25,17 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, far_return, gate, generated, heap, host, place, profiler};
+use crate::{
+    cause, debug, disturb, far_return, gate, generated, heap, host, pack, place, profiler,
+};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
 struct State {
     translator: RefCell<Translator>,
     flushes: Cell<disturb::Flushes>,
+    /// The kernel's, when the translator was last told of an alias.
+    alias_epoch: Cell<Option<u64>>,
 }
 
 const STATE: u64 = CODE_CACHE + REGION_BYTES;
@@ -95,8 +99,11 @@ pub fn start_translating() {
         let translator =
             Translator::new(place::at(CODE_CACHE), gate::cache_entry as *const () as u64, is_on());
         let flushes = Cell::new(disturb::Flushes::new());
-        (place::at(STATE) as *mut State)
-            .write(State { translator: RefCell::new(translator), flushes });
+        (place::at(STATE) as *mut State).write(State {
+            translator: RefCell::new(translator),
+            flushes,
+            alias_epoch: Cell::new(None),
+        });
     }
 }
 
@@ -170,6 +177,10 @@ pub extern "C" fn resume() -> u64 {
         }
         if disturb::is_on() && disturb::Flushes::is_due(&state().flushes) {
             flush();
+        }
+        if state().alias_epoch.get().is_some_and(|epoch| epoch != host::kernel().alias_epoch()) {
+            state().alias_epoch.set(None);
+            translator().invalidate_shared(&mut RealPlatform);
         }
         let entry = translator().enter(&registers(), &mut RealPlatform);
         match entry {
@@ -298,6 +309,13 @@ unsafe impl Process for RealPlatform {
             self.set_writable(page, kind.is_writable);
         }
         Some(kind)
+    }
+
+    fn sole_alias(&mut self, page: u64) -> Option<Alias> {
+        // A pack's cache serves many hosts, each with its own epoch.
+        let (page, is_writable) = host::kernel().sole_alias(page).filter(|_| !pack::is_packed())?;
+        state().alias_epoch.update(|epoch| epoch.or(Some(host::kernel().alias_epoch())));
+        Some(Alias { page, is_writable })
     }
 
     fn set_writable(&mut self, page: u64, is_writable: bool) {

@@ -150,7 +150,7 @@ fn arm_traps() {
     // SAFETY: they touch no memory, and the shim runs neither instruction.
     unsafe {
         // Further huge pages would cost each of thousands of stacks two megabytes.
-        real!(prctl, PR_SET_THP_DISABLE, 1);
+        real!(prctl, PR_SET_THP_DISABLE, 0);
         real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
         // Where the processor can't, patching and translation alone catch `cpuid`.
         if control_block().setup.uses_cpuid_faulting {

@@ -77,6 +77,11 @@ pub fn open_piece(info: &SignalInfo, context: &SignalContext) -> bool {
         false if range(CATALOG.offsets()).contains(&info.address) => PROT_READ,
         _ => return false,
     };
+    if tidelock_translate::knob(5) && protection != PROT_READ && (info.address - at(tidelock_protocol::layout::CODE_CACHE) < 64 << 20 || (info.address - at(tidelock_protocol::layout::CODE_CACHE)) >> 21 == 128) {
+        let start = info.address & !((2 << 20) - 1);
+        unsafe { real!(mprotect, start, 2 << 20, protection); real!(madvise, start, 2 << 20, MADV_HUGEPAGE); }
+        return true;
+    }
     // SAFETY: both consist of whole pieces, and it changes no byte.
     unsafe { real!(mprotect, info.address - info.address % PIECE_BYTES, PIECE_BYTES, protection) };
     true

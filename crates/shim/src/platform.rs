@@ -96,6 +96,9 @@ impl Platform for RealPlatform {
             first_stores::forget(&pages);
             // SAFETY: the pages are the guest's.
             unsafe { linux::map(pages.clone(), protection.in_effect().bits(), flags, fd, offset) };
+            if tidelock_translate::knob(6) && matches!(backing, Backing::Zero) && pages.end - pages.start >= 2 << 20 {
+                unsafe { real!(madvise, pages.start, pages.end - pages.start, MADV_HUGEPAGE) };
+            }
             if let (Backing::Input { offset }, true) = (backing, is_data) {
                 let bytes = (pages.end - pages.start) as usize;
                 // SAFETY: they have just been mapped as writable, and the guest isn't running.

@@ -95,7 +95,7 @@ impl Body<'_> {
     fn indirect_branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
         let is_return = instruction.flow_control() == FlowControl::Return;
         self.borrow_for(instruction, !(is_return && self.makes_real_calls()));
-        self.out.relative(&[0xc7, 0x05], LAST_BRANCH, &self.out.here().to_le_bytes());
+        if !crate::knob(4) {self.out.relative(&[0xc7, 0x05], LAST_BRANCH, &self.out.here().to_le_bytes());}
         if is_return {
             self.out.put(&[0x41, 0x5b]); // pop r11
         } else {

@@ -12,7 +12,7 @@ use crate::least;
 use crate::pages::Page;
 use crate::region::{Region, RegionAllocator, Table};
 use crate::rewrite;
-use crate::{Process, Stop};
+use crate::{Alias, Process, Stop};
 
 /// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
 const MAX_PROTECTED_PAGES: usize = 1 << 13;
@@ -100,6 +100,8 @@ pub struct Cache {
     buckets: Table<Option<BlockId>>,
     /// In order of address.
     pub pages: Table<Page>,
+    /// Those of watched pages, with each one's page. In order of the alias's address.
+    pub aliases: Table<(Alias, u64)>,
     pub protected_pages: usize,
 }
 
@@ -110,6 +112,7 @@ impl Cache {
             blocks: allocator.table(MAX_BLOCKS),
             buckets: allocator.table(MAX_BLOCKS),
             pages: allocator.table(1 << 18),
+            aliases: allocator.table(1 << 18),
             protected_pages: 0,
         };
         cache.reset();

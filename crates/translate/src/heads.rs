@@ -95,11 +95,11 @@ pub fn charge(out: &mut Emitter, block: &[Decoded]) -> u32 {
 
 /// The entry for `edge` of a block at `guest` that was translated without one.
 pub fn late_entry(out: &mut Emitter, guest: u64, edge: Edge, entries: &Entries) -> u32 {
-    let entry = out.here();
+    let entry;
     if out.is_lean {
-        out.lean_entry(guest, edge);
+        entry = out.lean_entry(guest, edge);
     } else {
-        out.landing_pad(guest);
+        entry = out.landing_pad(guest);
         out.restore(RCX, SAVED_RCX);
     }
     out.relative(JMP, entries[if out.is_lean { Edge::Plain } else { Edge::Counted }], &[]);

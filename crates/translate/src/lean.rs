@@ -27,7 +27,7 @@ fn entry_in_returns(guest: u64) -> u32 {
 impl Emitter {
     /// The entry for `edge` to `guest`, which runs on into what is written next.
     pub fn lean_entry(&mut self, guest: u64, edge: Edge) -> u32 {
-        let entry = self.here();
+        let mut entry = self.here();
         match edge {
             Edge::Call => {
                 self.mark(guest, MarkKind::Own);
@@ -35,7 +35,7 @@ impl Emitter {
             }
             Edge::Indirect => {
                 self.mark(guest, MarkKind::Own);
-                self.landing_pad(guest);
+                entry = self.landing_pad(guest);
                 self.restore(RCX, SAVED_RCX);
             }
             Edge::Plain | Edge::Forward | Edge::Counted => {}
@@ -74,7 +74,32 @@ impl Emitter {
 
     /// Goes to the address in `r11` by a `ret`. The guest's `r11` is in its slot.
     pub fn real_return(&mut self) {
-        self.relative(JMP, self.return_routine, &[]);
+        if crate::knob(3) {
+            self.return_by_loop();
+        } else {
+            self.relative(JMP, self.return_routine, &[]);
+        }
+    }
+
+    fn return_by_loop(&mut self) {
+        let find_entry = |out: &mut Self| {
+            out.load_constant(RCX, out.region.address(RETURNS));
+            out.put(&[0x66, 0x42, 0x8d, 0x0c, 0xdd, 0, 0, 0, 0]); // lea cx, [8 * r11]
+            out.put(&[0x66, 0x8d, 0x0c, 0x09]); // lea cx, [rcx + rcx]
+        };
+        self.save(RCX, SAVED_RCX);
+        find_entry(self);
+        self.put(&[0x48, 0x8b, 0x09, 0x48, 0xf7, 0xd1]); // mov rcx, [rcx]; not rcx
+        self.put(&[0x4a, 0x8d, 0x4c, 0x19, 0x02]); // lea rcx, [rcx + r11 + 1]
+        self.skip(0xe2, |out| {
+        find_entry(out);
+        out.put(&[0x49, 0x89, 0xe3, 0x48, 0x8d, 0x61, 0x08]); // mov r11, rsp; lea rsp, [rcx + 8]
+        out.restore(RCX, SAVED_RCX);
+        out.put(&[RET]);
+        });
+            self.put(&[0x48, 0x89, 0xe1]); // mov rcx, rsp
+            self.relative(&[0x48, 0x8d, 0x25], UNKNOWN_RETURN, &[]); // lea rsp, [slot]
+            self.put(&[RET]);
     }
 
     /// Comes before the first lean code is written.
@@ -98,6 +123,7 @@ impl Emitter {
         self.look_up();
 
         self.return_routine = self.here();
+        if crate::knob(2) { return self.return_by_loop(); }
         self.save(RCX, SAVED_RCX);
         find_entry(self);
         self.put(&[0x48, 0x8b, 0x09, 0x48, 0xf7, 0xd1]); // mov rcx, [rcx]; not rcx

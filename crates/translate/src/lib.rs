@@ -35,6 +35,9 @@ use tidelock_protocol::counted::{CodePage, Cycle, Update};
 
 pub use decode::{build_decoder_tables, may_fault, repeated_store};
 pub use region::REGION_BYTES;
+#[unsafe(no_mangle)]
+pub static KNOB: [u32; 9] = [0x7a6e_5150, 0, 0, 0, 0, 0, 0, 0, 0];
+pub fn knob(n: usize) -> bool { unsafe { (&raw const KNOB[n]).read_volatile() != 0 } }
 pub use run::{Interruption, Translator};
 
 /// The real process in which the guest and the translator run.
@@ -45,6 +48,11 @@ pub use run::{Interruption, Translator};
 pub unsafe trait Process {
     /// `None` if the guest may not execute the page that starts at this address.
     fn code_page(&mut self, page: u64) -> Option<CodePage>;
+    /// If the aliased `page` can for now change only by this process's stores, to the page itself and to one other, returns
+    /// that other. Before there is any further way, [`Translator::invalidate_shared`] must be called.
+    fn sole_alias(&mut self, _page: u64) -> Option<Alias> {
+        None
+    }
     /// Takes the right to write a writable code page away, or gives it back.
     fn set_writable(&mut self, page: u64, is_writable: bool);
     /// Whether to translate a block at this address, which the cache lacks. If not, the guest stops with [`Stop::Declined`].
@@ -68,6 +76,13 @@ pub unsafe trait Process {
     /// Whether a debugger wants to stop before the instruction at `address`. After a new breakpoint is
     /// set, the caller must [flush](Translator::flush).
     fn has_breakpoint(&mut self, address: u64) -> bool;
+}
+
+/// A second mapping of a page of code. It too stays as it was described until [`Translator::invalidate`] is called for it.
+#[derive(Clone, Copy)]
+pub struct Alias {
+    pub page: u64,
+    pub is_writable: bool,
 }
 
 /// Why the guest can't go on without its kernel. Its `rip` is at an instruction that has not run.

@@ -2,17 +2,17 @@
 //!
 //! A write, or any change of its mapping, only makes its blocks suspect. When one is next wanted,
 //! the page is watched again and their bytes are compared. Most writes are to data or to new code,
-//! and cost no block. An aliased page can't be watched in this way, so its blocks compare their own
-//! bytes each time that they run.
+//! and cost no block. A page with one other mapping in this process is watched there too. Any other
+//! aliased page can't be watched, so its blocks compare their own bytes each time that they run.
 
 use core::ops::Range;
 
 use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::layout::PAGE_BYTES;
 
-use crate::Process;
 use crate::cache::{Block, BlockId, Cache, Health};
 use crate::decode::page_of;
+use crate::{Alias, Process};
 
 /// A page that has been written this often holds variables, and is treated as aliased. That changes no counted work.
 const MAX_STORES: u32 = 1 << 12;
@@ -22,6 +22,8 @@ pub struct Page {
     address: u64,
     /// As it was when it was last watched.
     kind: CodePage,
+    /// With this, the page doesn't count as aliased.
+    alias: Option<Alias>,
     is_watched: bool,
     /// How many watches a store has ended.
     stores: u32,
@@ -80,12 +82,23 @@ impl Cache {
         }
         let mut kind = process.code_page(page_of(address)).ok_or(address)?;
         let stores = found.map_or(0, |index| self.pages[index].stores);
-        kind.is_aliased |= kind.is_writable && stores >= MAX_STORES;
-        let page =
-            Page { address: page_of(address), kind, is_watched: true, stores, first_block: None };
+        let address = page_of(address);
+        let mut alias = None;
+        if stores >= MAX_STORES {
+            kind.is_aliased |= kind.is_writable;
+        } else if kind.is_aliased {
+            alias = process.sole_alias(address);
+            kind.is_aliased = alias.is_none();
+        }
+        let page = Page { address, kind, alias, is_watched: true, stores, first_block: None };
         if page.is_protected() {
-            process.set_writable(page.address, false);
-            self.protected_pages += 1;
+            self.protect(address, true, process);
+        }
+        if let Some(alias) = alias {
+            self.aliases.insert(self.alias_index(alias.page), (alias, address));
+            if alias.is_writable {
+                self.protect(alias.page, true, process);
+            }
         }
         match found {
             Err(index) => self.pages.insert(index, page),
@@ -108,36 +121,77 @@ impl Cache {
         Ok(kind)
     }
 
-    /// Stops watching the pages that `range` touches. Returns whether any had been made read-only.
+    fn alias_index(&self, address: u64) -> usize {
+        self.aliases.partition_point(|(alias, _)| alias.page < page_of(address))
+    }
+
+    /// The index of a watched page whose alias `range` touches.
+    fn aliased_by(&self, range: &Range<u64>) -> Option<usize> {
+        let found = self.aliases.get(self.alias_index(range.start));
+        let &(_, page) = found.filter(|(alias, _)| alias.page < range.end)?;
+        self.page_index(page).ok()
+    }
+
+    fn protect(&mut self, page: u64, is_protected: bool, process: &mut impl Process) {
+        process.set_writable(page, !is_protected);
+        if is_protected {
+            self.protected_pages += 1;
+        } else {
+            self.protected_pages -= 1;
+        }
+    }
+
+    /// Stops watching the pages that `range` touches, there or at their aliases. Returns whether any had been made read-only.
     pub fn suspect(&mut self, range: Range<u64>, process: &mut impl Process) -> bool {
-        let (Ok(first) | Err(first)) = self.page_index(range.start);
         let mut was_protected = false;
+        while let Some(index) = self.aliased_by(&range) {
+            was_protected |= self.end_watch(index, process).1;
+        }
+        let (Ok(first) | Err(first)) = self.page_index(range.start);
         for index in first..self.pages.partition_point(|page| page.address < range.end) {
-            let page = self.pages[index];
-            if page.is_protected() {
-                process.set_writable(page.address, true);
-                self.protected_pages -= 1;
-                was_protected = true;
-            }
-            if core::mem::take(&mut self.pages[index].is_watched) {
-                self.for_blocks(page, |cache, id| {
-                    cache.unlink(id);
-                    let block = &mut cache.blocks[id.index()];
-                    // Watching one of its pages again would say nothing of the other.
-                    block.health =
-                        if block.is_in_two_pages() { Health::Dead } else { Health::Suspect };
-                });
-            }
+            was_protected |= self.end_watch(index, process).0;
         }
         was_protected
     }
 
-    /// The same for the page of a store that has faulted.
+    /// Returns whether the page had been made read-only, and whether its alias had.
+    fn end_watch(&mut self, index: usize, process: &mut impl Process) -> (bool, bool) {
+        let page = self.pages[index];
+        if !core::mem::take(&mut self.pages[index].is_watched) {
+            return (false, false);
+        }
+        if page.is_protected() {
+            self.protect(page.address, false, process);
+        }
+        if let Some(alias) = page.alias {
+            self.aliases.remove(self.alias_index(alias.page));
+            if alias.is_writable {
+                self.protect(alias.page, false, process);
+            }
+        }
+        self.for_blocks(page, |cache, id| {
+            cache.unlink(id);
+            let block = &mut cache.blocks[id.index()];
+            // Watching one of its pages again would say nothing of the other.
+            block.health = if block.is_in_two_pages() { Health::Dead } else { Health::Suspect };
+        });
+        (page.is_protected(), page.alias.is_some_and(|alias| alias.is_writable))
+    }
+
+    /// As [`Self::suspect`], for the page of a store that has faulted.
     pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {
-        if let Ok(index) = self.page_index(address) {
+        let byte = address..address.saturating_add(1);
+        if let Some(index) = self.aliased_by(&byte).or(self.page_index(address).ok()) {
             self.pages[index].stores = self.pages[index].stores.saturating_add(1);
         }
-        self.suspect(address..address.saturating_add(1), process)
+        self.suspect(byte, process)
+    }
+
+    /// Stops watching all pages that have an alias, as if each had had a store.
+    pub fn suspect_shared(&mut self, process: &mut impl Process) {
+        while let Some(&(alias, _)) = self.aliases.last() {
+            self.admit_store(alias.page, process);
+        }
     }
 
     /// A block that starts at `guest` has found that its bytes have changed.

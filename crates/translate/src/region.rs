@@ -121,6 +121,13 @@ impl<T: Copy> Table<T> {
         self[index] = item;
     }
 
+    pub fn remove(&mut self, index: usize) -> T {
+        let item = self[index];
+        self.copy_within(index + 1.., index);
+        self.length -= 1;
+        item
+    }
+
     pub fn truncate(&mut self, length: usize) {
         self.length = self.length.min(length);
     }

@@ -192,6 +192,11 @@ impl Translator {
         self.cache.suspect(range, process);
     }
 
+    /// No answer that [`Process::sole_alias`] has given holds any more.
+    pub fn invalidate_shared(&mut self, process: &mut impl Process) {
+        self.cache.suspect_shared(process);
+    }
+
     /// Code that will go on where it is has faulted on a write to `address`. Returns true if only our watch
     /// on that page was in the way.
     pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {

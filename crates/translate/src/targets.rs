@@ -136,6 +136,15 @@ impl Emitter {
     /// Checks that an indirect branch was meant for `guest`. It must keep the flags even if this block
     /// doesn't need them, since another may. `rcx` is left in its slot.
     pub fn landing_pad(&mut self, guest: u64) -> u32 {
+        if crate::knob(1) {
+            self.relative(JMP, Self::MISS, &[]);
+            let pad = self.here();
+            self.load_constant(RCX, key(guest, self.is_lean).wrapping_neg().wrapping_add(1));
+            self.put(&[0x4a, 0x8d, 0x0c, 0x19]); // lea rcx, [rcx + r11]
+            self.branch_back(0xe2, pad - 5);
+            self.restore(R11, SAVED_R11);
+            return pad;
+        }
         let pad = self.here();
         self.load_constant(RCX, key(guest, self.is_lean).wrapping_neg());
         self.put(&[0x4a, 0x8d, 0x0c, 0x19]); // lea rcx, [rcx + r11]
@@ -157,8 +166,8 @@ impl Emitter {
     pub fn add_target(&mut self, guest: u64, pad: u32) {
         self.remove_target(guest, pad, self.is_lean);
         let entry = self.entry_in_table(guest, self.is_lean);
-        if self.aim_of(pad + NEXT_PAD) != self.first_pad(entry) {
-            self.aim(pad + NEXT_PAD, self.first_pad(entry));
+        if self.aim_of(next_of(pad)) != self.first_pad(entry) {
+            self.aim(next_of(pad), self.first_pad(entry));
         }
         self.region.set_word(entry, self.region.address(pad));
         self.jump_tables.misses = self.jump_tables.misses.saturating_add(1);
@@ -172,14 +181,16 @@ impl Emitter {
         let entry = self.entry_in_table(guest, is_lean);
         let mut at = self.first_pad(entry);
         if at == pad {
-            return self.region.set_word(entry, self.region.address(self.aim_of(pad + NEXT_PAD)));
+            return self.region.set_word(entry, self.region.address(self.aim_of(next_of(pad))));
         }
         while at != Self::MISS {
-            let next = self.aim_of(at + NEXT_PAD);
+            let next = self.aim_of(next_of(at));
             if next == pad {
-                return self.aim(at + NEXT_PAD, self.aim_of(pad + NEXT_PAD));
+                return self.aim(next_of(at), self.aim_of(next_of(pad)));
             }
             at = next;
         }
     }
 }
+
+fn next_of(pad: u32) -> u32 { if crate::knob(1) { pad - 4 } else { pad + NEXT_PAD } }

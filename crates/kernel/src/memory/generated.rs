@@ -82,6 +82,46 @@ impl Kernel {
         }
     }
 
+    /// If only this process's stores can change the aliased code at `page`, there and through at most one other
+    /// mapping, returns the page in that mapping, and whether it is really writable. With no other, that is `page`
+    /// itself. The answer holds until the [epoch](Self::alias_epoch) changes.
+    pub fn sole_alias(&self, page: u64) -> Option<(u64, bool)> {
+        let (here, space) = (self.spaces.here(), self.spaces.memory(self.spaces.here()));
+        let mapping = self.generated_at(page).filter(|_| !self.platform.runs_code_in_place())?;
+        let (extent, offset) = (mapping.extent()?, mapping.offset_at(page));
+        let is_open = |page: u64, mapping| {
+            !space.freely_writable(&(page..page + PAGE_BYTES), mapping).is_empty()
+        };
+        // The translator would lift the kernel's own protection with its own.
+        if mapping.protection.contains(Protection::WRITE) && !is_open(page, mapping) {
+            return None;
+        }
+        let mut alias = None;
+        for (id, other) in self.spaces.in_use() {
+            for (pages, view) in other.views_of(extent) {
+                let address = offset.wrapping_sub(view.offset_at(0));
+                if !view.is_shared_memory()
+                    || !pages.contains(&address)
+                    || (id, address) == (here, page)
+                {
+                    continue;
+                }
+                if id != here || alias.is_some() || view.protection.contains(Protection::EXECUTE) {
+                    return None;
+                }
+                alias = Some((address, is_open(address, view)));
+            }
+        }
+        //HOOK
+        Some(alias.unwrap_or((page, false)))
+    }
+
+    /// It changes with each fork, and when a file with such code is written by a call or is mapped again.
+    #[inline]
+    pub fn alias_epoch(&self) -> u64 {
+        self.spaces.alias_epoch.get()
+    }
+
     /// As [`Self::code_page`], for a native process. Its patched code changes only by being mapped anew.
     pub fn native_code_page(&self, page: u64) -> Option<CodePage> {
         let is_touched = !self.spaces.memory(self.spaces.here()).awaits_touch(page);

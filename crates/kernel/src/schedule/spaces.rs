@@ -4,6 +4,7 @@
 //! Real processes are made and ended by the shim, never under a kernel frame: a handler only
 //! leaves [`DeferredWork`], which is done before any thread runs again.
 
+use core::cell::Cell;
 use tidelock_protocol::prefetch;
 
 use super::Scheduler;
@@ -51,6 +52,8 @@ pub struct Spaces<Memory> {
     deferred: VecDeque<(SpaceId, DeferredWork)>,
     last_work: Option<fn(&mut Kernel)>,
     last_id: u32,
+    /// See [`Kernel::sole_alias`].
+    pub alias_epoch: Rc<Cell<u64>>,
 }
 
 impl<Memory: Default> Default for Spaces<Memory> {
@@ -64,6 +67,7 @@ impl<Memory: Default> Default for Spaces<Memory> {
             deferred: VecDeque::new(),
             last_work: None,
             last_id: SpaceId::FIRST.0,
+            alias_epoch: Rc::default(),
         }
     }
 }
@@ -91,6 +95,7 @@ impl<Memory: Default> Spaces<Memory> {
 
     /// A copy of this real process as it will be when the handler returns. Give it a thread.
     pub fn fork(&mut self, copy: Memory) -> SpaceId {
+        self.alias_epoch.update(|epoch| epoch + 1);
         self.add(Some(copy))
     }
 

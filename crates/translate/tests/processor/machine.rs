@@ -10,7 +10,7 @@ use iced_x86::Mnemonic;
 use libc::*;
 use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::registers::Registers;
-use tidelock_translate::{Process, REGION_BYTES};
+use tidelock_translate::{Alias, Process, REGION_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::program::Program;
@@ -47,6 +47,7 @@ pub struct Machine {
     vectors: Vec<u8>,
     fault: Fault,
     pub is_aliased: bool,
+    pub is_alias_watched: bool,
     pub breakpoint: Option<u64>,
     /// Whether lean translations are stepped now and then, to be interrupted.
     pub is_interrupted: bool,
@@ -97,6 +98,7 @@ fn prepare_thread() -> Vec<u8> {
         vectors: Vec::with_capacity(1 << 14),
         fault,
         is_aliased: false,
+        is_alias_watched: false,
         breakpoint: None,
         is_interrupted: false,
         has_stepped: false,
@@ -156,6 +158,7 @@ impl Machine {
             vectors,
             fault,
             is_aliased: program.is_aliased,
+            is_alias_watched: program.is_aliased,
             breakpoint: None,
             is_interrupted: false,
             has_stepped: false,
@@ -206,6 +209,11 @@ unsafe impl Process for Machine {
             is_aliased: self.is_aliased,
             runs_natively: false,
         })
+    }
+
+    fn sole_alias(&mut self, page: u64) -> Option<Alias> {
+        self.is_alias_watched
+            .then_some(Alias { page: page - CODE.start + ALIAS, is_writable: true })
     }
 
     fn set_writable(&mut self, page: u64, is_writable: bool) {

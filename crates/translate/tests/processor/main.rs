@@ -172,6 +172,9 @@ fn disturb(machine: &mut Machine, translator: &mut Translator, random: &mut Rng,
         translator.step_for_debugger();
     }
     if random.u8(..24) == 0 {
+        translator.invalidate_shared(machine);
+    }
+    if random.u8(..24) == 0 {
         machine.breakpoint = Some(machine.registers.rip + random.u64(..16));
         translator.flush();
     }
@@ -246,12 +249,13 @@ proptest! {
             assert_eq!(disturbed_slices, calm_slices, "seed {seed}: {program}");
             // Whether a page that is often written counts as aliased depends on the cache.
             let machine = &mut Machine::load(&program);
-            machine.is_aliased = true;
+            (machine.is_aliased, machine.is_alias_watched) = (true, false);
             let aliased = run_translated(machine, seed, false);
             assert_eq!(aliased, (calm, calm_slices), "seed {seed}, as if aliased: {program}");
             for (is_disturbed, is_aliased) in [(false, false), (true, false), (true, true)] {
                 let machine = &mut Machine::load(&program);
                 machine.is_aliased |= is_aliased;
+                machine.is_alias_watched &= !is_aliased;
                 let lean = run_lean(machine, seed, is_disturbed);
                 assert_eq!(lean, expected, "seed {seed}, lean, {is_disturbed}, {is_aliased}: {program}");
             }

@@ -16,7 +16,7 @@ use self::value::Value;
 use crate::{Error, Manifest, Result};
 
 /// The format that this build writes.
-pub const FORMAT: u64 = 10;
+pub const FORMAT: u64 = 11;
 /// The checksums of this format hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
 
@@ -32,7 +32,7 @@ pub(crate) struct OldFormat {
     upgrade: fn(&mut Value<'_>),
 }
 
-static OLD_FORMATS: [OldFormat; 7] = [
+static OLD_FORMATS: [OldFormat; 8] = [
     OldFormat {
         number: 3,
         release: ("0.1.0+7f01fb6bf3b8", "b49ecbf"),
@@ -80,6 +80,13 @@ static OLD_FORMATS: [OldFormat; 7] = [
         release: ("0.1.0+039cefcef037", "2d8b375"),
         protocol: "",
         types: LazyLock::new(|| types(include_str!("9.json"))),
+        upgrade: |_| {},
+    },
+    OldFormat {
+        number: 10,
+        release: ("0.1.0+feede853bde2", "9687e2f"),
+        protocol: "",
+        types: LazyLock::new(|| types(include_str!("10.json"))),
         upgrade: |_| {},
     },
 ];

@@ -1,11 +1,27 @@
 //! Kinds of argument that several commands take.
 
 use std::num::NonZeroUsize;
+use std::path::Path;
 
 use tidelock_protocol::Instant;
+use tidelock_scenario::{Scenario, Setting};
 
 /// As many processors as an affinity mask can name.
 const MAX_PARALLELISM: usize = 1024;
+
+/// For a command that has an argument called `scenario`.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Give one of the scenario's `parameters` another value. It can be given several times
+    #[arg(long = "set", value_name = "NAME=VALUE", requires = "scenario")]
+    settings: Vec<Setting>,
+}
+
+impl Settings {
+    pub fn load(&self, scenario: &Path) -> Result<Scenario, tidelock_scenario::Error> {
+        Scenario::load_with(scenario, &self.settings)
+    }
+}
 
 /// A number of workers or jobs.
 pub fn parallelism(text: &str) -> Result<NonZeroUsize, String> {

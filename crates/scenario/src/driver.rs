@@ -18,7 +18,11 @@ const PASSED: &str = "^The test has passed[.]$";
 /// Returns a scenario in which `process` drives the hosts of `text`, which was read from `path`.
 /// The process starts when all that have a `ready` are ready, and the run ends when it has ended.
 pub fn with_driver(text: &str, path: &Path, process: Value) -> Result<String, Error> {
-    let made = Document::parse(text).and_then(|document| add(&document, path, process));
+    let made = Document::parse(text).and_then(|mut document| {
+        let folder = places::folder_for(&document, path);
+        document.fill_templates(&mut |name| places::read_side_file(&folder, name));
+        add(&document, path, process)
+    });
     made.map(|whole| to_yaml(&whole)).map_err(|mistake| mistake.in_file(path, text))
 }
 

@@ -23,6 +23,10 @@ impl Error {
         Self { report: format!("can't read the scenario {}: {error}", path.display()) }
     }
 
+    pub(crate) fn in_settings(report: String) -> Self {
+        Self { report }
+    }
+
     pub(crate) fn folder_is_no_text(folder: &Path) -> Self {
         let help = "help: rename it, or move the scenario and its programs";
         let problem = "is not UTF-8, so a run made there could not be replayed";
@@ -69,6 +73,7 @@ impl Mistake {
             Self::InText { bytes, message, help } => (bytes, message, help),
             Self::Elsewhere(error) => return error,
         };
+        let text = &*crate::document::parameters::filled(text);
         let start = text.floor_char_boundary(bytes.start);
         let line_start = text[..start].rfind('\n').map_or(0, |newline| newline + 1);
         let line_end = text[start..].find('\n').map_or(text.len(), |length| start + length);

@@ -42,10 +42,11 @@ pub use crate::allowances::{Allowance, EndFacts, ReportFacts, without_numbers};
 pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, check_signatures, checker_commands};
 pub use crate::dns::is_dns_name;
+pub use crate::document::parameters::Setting;
 pub use crate::document::{
     Allow, Branch, Consistency, Date, Fault, FaultKind, FinalState, Signal, json_schema,
 };
-use crate::document::{Defaults, Document};
+use crate::document::{Defaults, Document, parameters};
 pub use crate::driver::with_driver;
 pub use crate::edition::Edition;
 pub use crate::error::Error;
@@ -87,10 +88,17 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
+        Self::load_with(path, &[])
+    }
+
+    /// Reads the file as if its `parameters` had these values. Its [`text`](Self::text) then has them.
+    pub fn load_with(path: &Path, settings: &[Setting]) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
+        let text = parameters::with_settings(&text, settings).map_err(Error::in_settings)?;
         let scenario =
             Self::build(Edition::Current, text, path, Course::default(), places::read_side_file)?;
-        checks::refuse_slips(&scenario.document, &scenario.text)
+        checks::refuse_slips(&scenario.document, &parameters::filled(&scenario.text))
+            .and_then(|()| scenario.document.refuse_unused_parameters())
             .map_err(|mistake| mistake.in_file(path, &scenario.text))?;
         // A run names its folder in text, and could not find it again.
         for folder in [&places::folder_of(path), scenario.folder()] {
@@ -203,8 +211,10 @@ impl Scenario {
                 side_files.insert(name.to_owned(), bytes.clone());
                 Ok(bytes)
             };
+            document.fill_templates(&mut read_and_keep);
             let hosts = Hosts::expand(&document)?;
-            let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
+            let filled = parameters::filled(&text);
+            let network = Network::read(&document, &hosts, &filled, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;
             allowances::validate(&document)?;
@@ -248,6 +258,11 @@ impl Scenario {
 
     pub fn text(&self) -> &str {
         &self.text
+    }
+
+    /// Returns the name and the value of each parameter.
+    pub fn parameters(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.document.parameters.values()
     }
 
     /// What else was read, such as a graph or a checker, by the name that the scenario gives it.

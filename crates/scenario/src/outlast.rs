@@ -1,6 +1,6 @@
 //! Turns off `stop_at_first_failure`, for a search in which a known failure must not end a run before a new one.
 
-use crate::document::{Document, General};
+use crate::document::{Document, General, parameters};
 use crate::{Error, Scenario, reader_of};
 
 impl General {
@@ -19,7 +19,7 @@ impl Scenario {
     pub fn outlasting_failures(self) -> Result<Self, Error> {
         let key = self.document.general.stop_at_first_failure.as_ref();
         let Some(value) = key.filter(|key| key.value) else { return Ok(self) };
-        let mut text = self.text.clone();
+        let mut text = parameters::filled(&self.text).into_owned();
         text.replace_range(value.bytes.clone(), "false");
         let built =
             Self::build(self.edition, text, &self.path, self.course, reader_of(&self.side_files))?;

@@ -19,6 +19,8 @@ Example:
 pub struct Doctor {
     /// A YAML file
     scenario: Option<PathBuf>,
+    #[command(flatten)]
+    settings: crate::arguments::Settings,
 }
 
 impl Doctor {
@@ -26,7 +28,7 @@ impl Doctor {
         let mut findings = Vec::new();
         let mut hosts = 1;
         if let Some(path) = &self.scenario {
-            let scenario = Scenario::load(path)?;
+            let scenario = self.settings.load(path)?;
             scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
             let attempt = Attempt::new(&scenario, scenario.seed(), source_of(&scenario)?)?;
             hosts = attempt.resolved().world().host_count();

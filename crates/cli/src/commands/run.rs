@@ -3,7 +3,7 @@ use std::sync::OnceLock;
 
 use tidelock_protocol::Instant;
 use tidelock_runner::{Attempt, Finished, Interruption, Options, Snapshots, WarmState, source_of};
-use tidelock_scenario::{Branch, Course, Scenario, checker_commands};
+use tidelock_scenario::{Branch, Course, checker_commands};
 use tidelock_trace::{Detail, Durability, Manifest};
 
 use crate::attempt::{self, RunOptions};
@@ -23,6 +23,8 @@ Example:
 pub struct Run {
     /// A YAML file
     scenario: PathBuf,
+    #[command(flatten)]
+    settings: crate::arguments::Settings,
     /// [default: the scenario's]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -76,7 +78,7 @@ pub struct Run {
 impl Run {
     pub fn execute(self) -> Result<Exit> {
         let course = Course { chaos: self.chaos, branches: self.branches, fork: None };
-        let scenario = Scenario::load(&self.scenario)?.on_course(course)?;
+        let scenario = self.settings.load(&self.scenario)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         self.run_options.start_threads_for(scenario.host_count())?;
         let scenario =

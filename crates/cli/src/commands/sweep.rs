@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelock_hunt::Known;
-use tidelock_scenario::{Course, Scenario};
+use tidelock_scenario::Course;
 use tidelock_sweep::{
     Bottleneck, Choice, History, MAX_LEASE, Policy, Proposal, Seeds, Settled, State, Submitter,
 };
@@ -27,6 +27,8 @@ pub struct Sweep {
     /// A YAML file. Leave it out to go on with what the store holds
     #[arg(requires = "seeds")]
     scenario: Option<PathBuf>,
+    #[command(flatten)]
+    settings: crate::arguments::Settings,
     /// Such as 1..2000, which includes both ends, or 7,41
     #[arg(long, value_name = "FIRST..LAST")]
     seeds: Option<Seeds>,
@@ -108,7 +110,7 @@ impl Sweep {
 
     fn propose(&self, path: &Path) -> Result<Proposal> {
         let course = Course { chaos: self.chaos, ..Course::default() };
-        let scenario = self.known.apply_to(Scenario::load(path)?)?.on_course(course)?;
+        let scenario = self.known.apply_to(self.settings.load(path)?)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         let seeds = self.seeds.as_ref().expect("a scenario requires them");
         self.session.propose(scenario, Choice::of_seeds(seeds))

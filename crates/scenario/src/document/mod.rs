@@ -12,6 +12,7 @@ mod fault;
 mod files;
 mod lifecycle;
 mod located;
+pub mod parameters;
 mod shadow;
 pub mod units;
 pub mod values;
@@ -54,6 +55,9 @@ pub fn json_schema() -> serde_json::Value {
 #[serde(deny_unknown_fields)]
 #[schemars(title = "Tidelock scenario", extend("patternProperties" = { "^x-": true }))]
 pub struct Document {
+    /// Values that stand wherever the scenario says `{NAME}`. `--set NAME=VALUE` gives others.
+    #[schemars(with = "Option<BTreeMap<String, serde_json::Value>>")]
+    pub parameters: parameters::Parameters,
     pub general: General,
     pub network: Option<Network>,
     /// Names besides those of hosts and groups.

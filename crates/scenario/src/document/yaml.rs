@@ -7,6 +7,7 @@ use serde::de::{Error as _, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_saphyr::{Error, MessageFormatter, UserMessageFormatter};
 
+use super::parameters::Parameters;
 use super::{ChaosSection, Document, Located, Process, Words, shadow};
 use crate::error::{Mistake, Result};
 
@@ -14,6 +15,7 @@ use crate::error::{Mistake, Result};
 const MAX_EVENTS: usize = 20_000_000;
 
 const SECTIONS: &[&str] = &[
+    "parameters",
     "general",
     "network",
     "dns",
@@ -38,6 +40,8 @@ const REWORDINGS: &[(&str, &str)] = &[
 
 impl Document {
     pub fn parse(text: &str) -> Result<Self> {
+        let mut parameters = Parameters::read(text)?;
+        let text = &parameters.fill(text);
         let options = serde_saphyr::options! {
             with_snippet: false,
             strict_booleans: true,
@@ -56,7 +60,8 @@ impl Document {
             alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: MAX_EVENTS },
         };
         let mut document: Self = serde_saphyr::from_str_with_options(text, options)
-            .map_err(|error| explain(&error, text))?;
+            .map_err(|error| parameters.explain(explain(&error, text), text))?;
+        document.parameters = parameters;
         document.check_experimental()?;
         let stop = &document.general.stop_time;
         if stop.0 == 0 {
@@ -207,6 +212,7 @@ impl<'de> Visitor<'de> for Sections {
                 "chaos" => chaos = map.next_value()?,
                 // The scenarios of stored runs may have this section, which served only their controls.
                 "written_from" => _ = map.next_value::<IgnoredAny>()?,
+                "parameters" => _ = map.next_value::<IgnoredAny>()?,
                 "checks" => checks = map.next_value()?,
                 "experimental" => experimental = map.next_value()?,
                 own if own.starts_with("x-") => _ = map.next_value::<IgnoredAny>()?,
@@ -214,6 +220,7 @@ impl<'de> Visitor<'de> for Sections {
             }
         }
         Ok(Document {
+            parameters: Parameters::default(),
             general: general.ok_or_else(|| A::Error::missing_field("general"))?,
             network,
             dns,

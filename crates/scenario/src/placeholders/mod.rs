@@ -17,7 +17,7 @@ pub use self::braces::{Syntax, escape, may_refer_to_others, split_words};
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
 
-const KNOWN: [&str; 12] = [
+pub const KNOWN: [&str; 17] = [
     "index",
     "name",
     "address",
@@ -30,6 +30,11 @@ const KNOWN: [&str; 12] = [
     "addresses",
     "each",
     "others",
+    "pick",
+    "seed",
+    "region",
+    "version",
+    "file",
 ];
 /// As a list's separator, this makes several arguments of one.
 const WORDS: &str = "words";

@@ -8,16 +8,18 @@ use tidelock_protocol::HostId;
 
 use super::Variant;
 use crate::command::{Commands, Environment};
-use crate::document::{Host, HostOptions, Role};
+use crate::document::{Host, HostOptions, Role, parameters};
 use crate::error::Result;
 use crate::placeholders::{Filler, may_refer_to_others};
 use crate::{Scenario, dns, files};
 
 pub fn refers_to_others(scenario: &Scenario) -> bool {
-    let templates = files::all_written(&scenario.document).filter_map(|it| it.1.template.as_ref());
-    let mut texts =
-        templates.map(|name| String::from_utf8_lossy(&scenario.side_files[&name.value]));
-    may_refer_to_others(&scenario.text) || texts.any(|text| may_refer_to_others(&text))
+    let mut texts = files::all_written(&scenario.document).filter_map(|(_, file)| {
+        let template = file.template.as_ref().map(|name| &scenario.side_files[&name.value][..]);
+        template.or(file.text.as_ref().map(|text| text.as_bytes())).map(String::from_utf8_lossy)
+    });
+    may_refer_to_others(&parameters::filled(&scenario.text))
+        || texts.any(|text| may_refer_to_others(&text))
 }
 
 impl Variant<'_> {

@@ -6,6 +6,7 @@ mod faults;
 mod format;
 mod graphs;
 mod mistakes;
+mod parameters;
 mod placeholders;
 mod places;
 mod robustness;

@@ -38,6 +38,8 @@ pub struct Hunt {
     /// A YAML file
     scenario: PathBuf,
     #[command(flatten)]
+    settings: crate::arguments::Settings,
+    #[command(flatten)]
     session: SessionOptions,
     #[command(flatten)]
     junit: Junit,
@@ -111,7 +113,7 @@ impl Hunt {
     pub fn execute(self) -> Result<Exit> {
         self.junit.make_room()?;
         let known = self.known.read(&self.session.address())?.unwrap_or_default();
-        let scenario = self.known.apply_to(Scenario::load(&self.scenario)?)?;
+        let scenario = self.known.apply_to(self.settings.load(&self.scenario)?)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         log_warnings();
         match &self.like {
@@ -154,7 +156,7 @@ impl Hunt {
         known.forget(&signatures);
         // The run may be from a hunt with `--known`.
         if !stops_at_first_failure(recipe.scenario.text()) {
-            let outlasting = Scenario::load(&self.scenario)?.outlasting_failures()?;
+            let outlasting = self.settings.load(&self.scenario)?.outlasting_failures()?;
             if recipe.scenario.is_same_test_as(&outlasting) {
                 scenario = outlasting;
             }

@@ -140,6 +140,37 @@ fn a_screens_failure_outlasts_an_exact_run_that_gives_no_result() {
     assert!(!said.contains("unconfirmed") && !said.contains(STOPS), "{said}");
 }
 
+/// A bench whose checker fails a run in place, and does `at_second_turn` when it is shown the exact run.
+fn checked_bench(at_second_turn: &str) -> Bench {
+    let bench = Bench::with_program("compiler");
+    let (first, second) = (bench.path("first"), bench.path("second"));
+    let script = format!(
+        "mkdir {first:?} || ! mkdir {second:?} || {at_second_turn}; ! grep -rq 'in place: 1' ."
+    );
+    let checks = json!([{ "name": "any", "run": ["sh", "-c", script] }]);
+    bench.write("s.yaml", format!("{}checks: {checks}", alone("./compiler", "reveal")));
+    bench
+}
+
+#[test]
+fn so_does_a_failure_that_a_checker_has_found_in_a_screen() {
+    let ended = checked_bench("exit 127").tidelock("sweep s.yaml --seeds 1 --store store --screen");
+    if runs_in_place() {
+        ended.expect(1).says("unconfirmed: check `any`");
+    }
+}
+
+#[test]
+fn a_checkers_failure_is_withdrawn_by_an_exact_pass_with_the_screens_digest() {
+    let bench = Bench::with_program("compiler");
+    let script = format!("! mkdir {:?}", bench.path("first"));
+    let checks = json!([{ "name": "any", "run": ["sh", "-c", script] }]);
+    bench.write("s.yaml", format!("{}checks: {checks}", alone("./compiler", "sleep")));
+    let ended =
+        bench.tidelock("sweep s.yaml --seeds 1..2 --store store --screen --jobs 1").expect(0);
+    assert!(!ended.stderr.contains(STOPS), "{}", ended.stderr);
+}
+
 #[test]
 fn no_exact_run_begins_at_the_snapshot_of_a_screen() {
     let bench = bench_with("start-slowly sleep may-fail reveal");

@@ -91,10 +91,13 @@ impl Known {
         self.records.get(signature)
     }
 
-    /// Whether the run has two results, or a failure that is not known or that only a screen has had. A named error is no failure.
+    /// Whether the run has two results, or a failure that is not known, or one that its screen had and its exact run
+    /// lacks. A named error is no failure.
     pub fn is_exceeded_by(&self, history: &History) -> bool {
+        // A command may end while a screen's failure is being confirmed.
+        let is_new = |failure: &&String| history.disagreement().is_some() || !self.excuses(failure);
         match (history.state(), result_of(history)) {
-            _ if !history.unconfirmed_failures().is_empty() => true,
+            _ if history.unconfirmed_failures().iter().any(is_new) => true,
             (State::Finished(_) | State::Unreachable(_), Some(result)) => !self.covers(result),
             _ => history.has_failed(),
         }

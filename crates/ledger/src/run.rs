@@ -76,6 +76,9 @@ pub enum Event {
     Doubted { attempts: Vec<AttemptId>, blobs: Vec<[u8; 32]> },
     /// A screen has differed from the exact run. It alone had the `failures` with these signatures.
     Disagreed { has_other_digest: bool, failures: Vec<String> },
+    /// A screen had the `failures` with these signatures, and its exact run is about to begin. The screen's `digest`
+    /// is all zeros if it kept none.
+    ScreenFailed { digest: [u8; 32], failures: Vec<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -60,6 +60,12 @@ pub enum Event {
     Unvouched,
     Doubted(Doubt),
     Disagreed(Disagreement),
+    /// A screen had the `failures` with these signatures. This is committed before its exact run begins, which may
+    /// never end. The `digest` is [`NO_DIGEST`] if the screen kept none.
+    ScreenFailed {
+        digest: Digest,
+        failures: Vec<String>,
+    },
 }
 
 /// How a screen has differed from the exact run of its seed.
@@ -67,7 +73,7 @@ pub enum Event {
 pub struct Disagreement {
     /// If not, they have differed only in their verdicts, or the screen had no digest.
     pub has_other_digest: bool,
-    /// The signatures that only the screen had. If the exact run gave no result, a later one may still have them.
+    /// The signatures that only the screen had.
     pub failures: Vec<String>,
 }
 
@@ -271,6 +277,9 @@ impl Entry {
             Event::Disagreed(Disagreement { has_other_digest, failures }) => {
                 ledger::Event::Disagreed { has_other_digest, failures }
             }
+            Event::ScreenFailed { digest, failures } => {
+                ledger::Event::ScreenFailed { digest: digest.0, failures }
+            }
             Event::Doubted(Doubt { attempts, blobs }) => {
                 let blobs = blobs.into_iter().map(|blob| digest_of(blob).0).collect();
                 ledger::Event::Doubted { attempts, blobs }
@@ -317,6 +326,9 @@ impl Entry {
             ledger::Event::Disagreed { has_other_digest, failures } => {
                 Event::Disagreed(Disagreement { has_other_digest, failures })
             }
+            ledger::Event::ScreenFailed { digest, failures } => {
+                Event::ScreenFailed { digest: Digest(digest), failures }
+            }
             ledger::Event::Doubted { attempts, blobs } => {
                 let blobs = blobs.into_iter().map(|blob| hash_of(Digest(blob))).collect();
                 Event::Doubted(Doubt { attempts, blobs })
@@ -360,6 +372,7 @@ impl Entry {
             | Event::Forgiven(_)
             | Event::BeganControl { .. }
             | Event::Unvouched
+            | Event::ScreenFailed { .. }
             | Event::Doubted(_) => return,
             Event::SetAside(reason) | Event::Postponed(reason) => {
                 info!(seed, reason, "set aside");

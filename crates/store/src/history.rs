@@ -225,28 +225,45 @@ impl History {
         self.results().filter(|result| *self.keeping(result) == Keeping::Expired)
     }
 
-    fn disagreements(&self) -> impl Iterator<Item = &Disagreement> {
-        self.events().filter_map(|event| match event {
-            Event::Disagreed(disagreement) => Some(disagreement),
+    fn exact_results(&self) -> impl Iterator<Item = &RunResult> {
+        self.results().filter(|result| result.is_exact())
+    }
+
+    /// How a screen has differed from its exact run, if one has. Its failures show that only once an exact result lacks them.
+    pub fn disagreement(&self) -> Option<Disagreement> {
+        let recorded = self.events().find_map(|event| match event {
+            Event::Disagreed(found) if found.has_other_digest || found.failures.is_empty() => {
+                Some(found.clone())
+            }
             _ => None,
+        });
+        recorded.or_else(|| {
+            let failures = Vec::from_iter(self.unconfirmed_failures().into_iter().cloned());
+            let is_refuted = !failures.is_empty() && self.exact_results().next().is_some();
+            is_refuted.then_some(Disagreement { has_other_digest: false, failures })
         })
     }
 
-    /// How a screen has differed from its exact run, if one has. Its failures show that only once a result lacks them.
-    pub fn disagreement(&self) -> Option<&Disagreement> {
-        self.disagreements().find(|Disagreement { has_other_digest, failures }| {
-            let is_refuted =
-                || self.results().next().is_some() && !self.unconfirmed_failures().is_empty();
-            *has_other_digest || failures.is_empty() || is_refuted()
-        })
-    }
-
-    /// The signatures that a screen has had, and no exact run has.
+    /// The signatures that a screen has had, and no exact run has. A screen with the digest of an exact run was that
+    /// same run, so it has none: only its checker can have judged otherwise.
     pub fn unconfirmed_failures(&self) -> BTreeSet<&String> {
-        let of_screens = self.disagreements().flat_map(|disagreement| &disagreement.failures);
+        let of_screens = self.events().flat_map(|event| match event {
+            Event::Disagreed(disagreement) => &disagreement.failures[..],
+            Event::ScreenFailed { digest, failures }
+                if self.exact_results().all(|result| result.digest != *digest) =>
+            {
+                failures
+            }
+            _ => &[],
+        });
         of_screens
             .filter(|failure| !self.results().any(|result| result.failures.contains(failure)))
             .collect()
+    }
+
+    /// Whether only an exact run can give it a result that counts under the `asked` policy.
+    fn needs_exact_run(&self, asked: &Policy) -> bool {
+        !asked.screens || !self.unconfirmed_failures().is_empty()
     }
 
     pub fn was_rerun(&self) -> bool {
@@ -279,7 +296,9 @@ impl History {
             State::Pending | State::Waiting(_) | State::SetAside(_) | State::Lost(_) => {
                 Some(Need::Result)
             }
-            State::Screened(result) if !result.is_exact() && !policy.screens => Some(Need::Result),
+            State::Screened(result) if !result.is_exact() && self.needs_exact_run(policy) => {
+                Some(Need::Result)
+            }
             // The first run of a sampled seed keeps its trace.
             State::Screened(_) => {
                 let is_sampled = !policy.screens && policy.samples(&self.name) && !self.was_rerun();
@@ -295,7 +314,7 @@ impl History {
 
     /// Whatever is `asked`, a trace that was lost is kept again, and no screened pass is made that wouldn't count.
     pub fn policy(&self, asked: Policy) -> Policy {
-        let screens = asked.screens && !self.results().any(RunResult::is_exact);
+        let screens = !self.needs_exact_run(&asked) && self.exact_results().next().is_none();
         Policy { keeps_passing: asked.keeps_passing || self.is_lost(), screens, ..asked }
     }
 
@@ -307,8 +326,12 @@ impl History {
     }
 
     pub fn has_failed_attempts(&self) -> bool {
-        self.events()
-            .any(|event| !matches!(event, Event::Ran(_) | Event::Unvouched | Event::Disagreed(_)))
+        self.events().any(|event| {
+            !matches!(
+                event,
+                Event::Ran(_) | Event::Unvouched | Event::Disagreed(_) | Event::ScreenFailed { .. }
+            )
+        })
     }
 
     pub fn failed_attempts(&self) -> impl Iterator<Item = &FailedAttempt> {
@@ -342,6 +365,7 @@ impl History {
             | Event::Forgiven(_)
             | Event::Unvouched
             | Event::Disagreed(_)
+            | Event::ScreenFailed { .. }
             | Event::Doubted(_) => false,
         };
         Vec::from_iter(self.entries.iter().filter(is_void).map(|entry| entry.attempt))

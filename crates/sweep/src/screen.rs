@@ -1,7 +1,8 @@
 //! A worker's part in `--screen`. A *screen* is the cheapest run that shows whether a seed passes: its hosts are
 //! packed with no second run, and its generated code runs in place. Neither is sound, so only a pass may rest on it.
 //!
-//! Any other seed, the first and a sample are made again exactly, and only such a run is ever stored. If the two
+//! Any other seed, the first and a sample are made again exactly, and only such a run is ever stored. A screen's
+//! failures go into the ledger first, since that run may give no result, or be cut off. If the two
 //! disagree, the ledger gets a [`Disagreement`], and the worker screens no more. `submitter/screens.rs` does the rest.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,10 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidelock_trace::{Manifest, Outcome};
 use tracing::{info, warn};
 
-use crate::attempt::{Disagreement, Event};
+use crate::attempt::{Disagreement, Event, NO_DIGEST};
 use crate::blame::{Made, Making, discard, move_run};
 use crate::simulator::{Ending, Keep, Manner};
-use crate::{Result, RunName, Runner, blocking};
+use crate::{Result, Runner, blocking};
 
 impl Runner {
     /// Returns the manifest of the run that it leaves at `out`, or else why there is none.
@@ -53,6 +54,12 @@ impl Runner {
         is_cold: bool,
     ) -> Result<Made> {
         let (run, out, aside) = (making.run, making.out, making.out.with_extension("screen"));
+        if let failures = screen.verdict.signatures()
+            && !failures.is_empty()
+        {
+            let digest = if has_digest { screen.digest } else { NO_DIGEST };
+            self.sweep.add_event(run, Event::ScreenFailed { digest, failures }).await?;
+        }
         move_run(out, &aside)?;
         let pack_mode = self.packing.reference_mode(&self.admission);
         let made = self.make_as(making, Manner { is_cold, pack_mode, ..Manner::default() }).await?;
@@ -67,24 +74,9 @@ impl Runner {
                 discard(out).await?;
                 return move_run(&aside, out).map(|()| Ok(screen));
             }
-        } else {
-            self.keep_failures_of(&screen, run).await?;
         }
         discard(&aside).await?;
         Ok(made)
-    }
-
-    /// For a `screen` whose exact run has given no result. The next try may pass, so its failures count as unconfirmed
-    /// until an exact run has them. A checker's are left out, since the machine's trouble may have caused them.
-    async fn keep_failures_of(&self, screen: &Manifest, run: &RunName) -> Result<()> {
-        let (mut failures, checkers) =
-            (screen.verdict.signatures(), self.checker_signatures().await?);
-        failures.retain(|failure| !checkers.contains(failure));
-        if !failures.is_empty() {
-            let disagreement = Disagreement { has_other_digest: false, failures };
-            self.sweep.add_event(run, Event::Disagreed(disagreement)).await?;
-        }
-        Ok(())
     }
 
     async fn make_as(&self, making: Making<'_>, manner: Manner) -> Result<Made> {

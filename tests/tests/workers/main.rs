@@ -23,7 +23,7 @@ use tidelock_tests::fleet::{Node, READER};
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
 use tidelock_tests::{Bench, eventually, execute};
 
-use crate::rig::{HOLD, Rig, SWEEP, end, hear, log};
+use crate::rig::{HOLD, KILL_WORKER, Rig, SWEEP, end, hear, log};
 
 const METRICS_PORT: u16 = 14334;
 
@@ -70,6 +70,25 @@ fn a_screen_that_disagrees_on_a_worker_has_all_screened_passes_made_again() {
     let _workers = ["one", "two"].map(|name| rig.worker(name, ""));
     end(rig.submit("sweep", "sweep s.yaml --store store --seeds 2..25 --screen --rerun-percent 50")).expect(1);
     assert_eq!(failed(rig.fleet.as_reader("results store --json")), exact);
+}
+
+#[test]
+fn a_screens_failure_outlasts_a_worker_that_is_killed_during_the_exact_run() {
+    if !fs::read_to_string("/proc/cpuinfo").unwrap().contains(" cpuid_fault") {
+        return eprintln!("this processor runs no code in place");
+    }
+    let bench = hooked_bench("./compiler", "fail-in-place");
+    fs::copy(Bench::with_program("compiler").path("compiler"), bench.path("compiler")).unwrap();
+    let rig = Rig::with(bench);
+    // The first seed is the submitter's, and this makes it an exact run.
+    end(rig.sweep("1")).expect(0);
+    let mut doomed = rig.worker("one", &format!(r#"mkdir "$BENCH/screened" || {KILL_WORKER}"#));
+    let sweep = rig.sweep("2 --screen");
+    eventually("the worker is killed", || doomed.has_ended());
+    // The next screen need not fail again, since it sees the real processor.
+    rig.fleet.as_reader("results store").says("unconfirmed: only the screen of seed 2 had");
+    let _heir = rig.worker("two", "");
+    end(sweep).expect(1).says("unconfirmed: host/compiler: exited with 4");
 }
 
 #[test]

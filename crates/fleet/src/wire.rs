@@ -11,11 +11,12 @@ use futures_util::{StreamExt, stream};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{Body, ByteStream, Cursor, Error, Fact, Hash, Page, Result, Topic};
+use tidelock_ledger::{Body, ByteStream, Cursor, Error, Fact, Hash, Page, Result, Subject, Topic};
 
 pub const STATUS: &str = "/status";
 pub const APPEND: &str = "/ledger/append";
 pub const READ: &str = "/ledger/read";
+pub const LOOK_UP: &str = "/ledger/look-up";
 pub const RECEIPTS: &str = "/ledger/receipts";
 /// Takes a receipt's facts and ties, and gives the [`proof_of`] its signature.
 pub const PROOF: &str = "/ledger/proof";
@@ -94,6 +95,15 @@ pub struct Read {
     /// The client has receipts for the topic up to here.
     pub kept: Cursor,
     pub wait: Duration,
+}
+
+/// The question to [`LOOK_UP`]. Its answer is a [`SignedPage`] whose cursor means nothing, or `None`.
+#[derive(Serialize, Deserialize)]
+pub struct LookUp {
+    pub sweep: Hash,
+    pub subject: Subject,
+    /// The client has receipts for the sweep's runs up to here.
+    pub kept: Cursor,
 }
 
 #[derive(Serialize, Deserialize)]

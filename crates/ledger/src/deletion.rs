@@ -4,6 +4,7 @@
 //! may drop those that it has. So two ledgers still merge to the same whatever the order, and no backup or receipt
 //! brings back a part of a store. The deletion itself is kept for good.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,18 @@ pub struct Deletion {
     pub at_ms: u64,
     /// The [uses](Fact::use_of_store) that the store had had. A ledger that has gone back may have got others since.
     pub uses: Vec<u64>,
+}
+
+impl Deletion {
+    /// A deletion lists only the least so many uses, so that it is never a large fact.
+    pub const MAX_USES: usize = 10_000;
+
+    /// Whether the store had had all of `uses` when it was deleted, as far as the list can tell.
+    pub fn knew_all(&self, uses: &BTreeSet<u64>) -> bool {
+        let listed = BTreeSet::from_iter(&self.uses);
+        let last = self.uses.get(Self::MAX_USES - 1).copied().unwrap_or(u64::MAX);
+        uses.range(..=last).all(|used| listed.contains(used))
+    }
 }
 
 /// An input that a deleted sweep has named.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::{binary, optional};
 use crate::{Attempt, Blob, BlobCopy, Error, Event, Hash, Id, Reason, Result, RunId, Tested};
-use crate::{Deletion, Released, Retention};
+use crate::{Deletion, Released, Retention, Subject};
 
 pub const FORMAT: u8 = 2;
 const FIRST_FORMAT: u8 = 1;
@@ -242,16 +242,25 @@ impl Fact {
         )
     }
 
-    /// Returns the sweep of the fact that `bytes` encode, if that is [routine](Self::is_routine). It decodes only
-    /// their start.
-    pub fn sweep_if_routine(bytes: &[u8]) -> Option<Hash> {
-        let (sweep, variant) = start_of(bytes)?;
-        matches!(variant, ATTEMPT | BLOB | COPY | CONTINUES).then_some(sweep)
+    /// Returns the sweep of the fact that `bytes` encode, if that is [routine](Self::is_routine), and shows `each` its
+    /// [subjects](Self::subjects). It decodes little more than their start.
+    pub fn sweep_if_routine(bytes: &[u8], mut each: impl FnMut(Subject)) -> Option<Hash> {
+        let (sweep, variant, body) = start_of(bytes)?;
+        match variant {
+            ATTEMPT => each(Subject::Seed(postcard::from_bytes(body).ok()?)),
+            COPY => {
+                let (_, rest) = postcard::take_from_bytes::<(Id, &str)>(body).ok()?;
+                each(Subject::Blob(blake3::Hash::from_bytes(*rest.first_chunk()?).into()));
+            }
+            BLOB | CONTINUES => Self::decode_checksummed(bytes).ok()?.subjects().for_each(each),
+            _ => return None,
+        }
+        Some(sweep)
     }
 
     /// Whether `bytes` encode an attempt or a blob, which are nearly all of a long journal.
     pub fn is_attempt_or_blob(bytes: &[u8]) -> bool {
-        matches!(start_of(bytes), Some((_, ATTEMPT | BLOB)))
+        matches!(start_of(bytes), Some((_, ATTEMPT | BLOB, _)))
     }
 
     /// Equal facts have equal ids.
@@ -310,11 +319,12 @@ impl Fact {
     }
 }
 
-/// Returns the sweep of an encoded fact, if it has one, and the number of its body's variant.
-fn start_of(bytes: &[u8]) -> Option<(Hash, u8)> {
+/// Returns the sweep of an encoded fact, if it has one, the number of its body's variant, and the bytes after that.
+fn start_of(bytes: &[u8]) -> Option<(Hash, u8, &[u8])> {
     let [FIRST_FORMAT | FORMAT, 1, rest @ ..] = bytes else { return None };
     let (sweep, rest) = rest.split_first_chunk()?;
-    Some((blake3::Hash::from_bytes(*sweep).into(), *rest.first()?))
+    let (variant, body) = rest.split_first()?;
+    Some((blake3::Hash::from_bytes(*sweep).into(), *variant, body))
 }
 
 fn unknown() -> Error {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, ByteStream, Catalog, Content, Error, Fact, Hash, Result, Topic};
+use crate::{Body, ByteStream, Catalog, Content, Error, Fact, Hash, Result, Subject, Topic};
 use crate::{Follower, MAX_FACT_BYTES, OnDamage, checked, collect};
 
 /// For a definition or a large fact, which is read into memory.
@@ -48,6 +48,12 @@ pub trait Ledger: Send + Sync {
         Err(Error::Refused("this ledger has no outline".into()))
     }
 
+    /// Returns the durable facts of `sweep` that bear on `subject`, or on what their [leads](Fact::lead) lead to, as of
+    /// one moment. Returns `None` if the caller must read all of [`Topic::Runs`] instead.
+    async fn look_up(&self, _sweep: Hash, _subject: Subject) -> Result<Option<Vec<Fact>>> {
+        Ok(None)
+    }
+
     /// Whether it can [`read`](Self::read) the topics that are [excerpts](Topic::is_excerpt). A ledger of one sweep
     /// needs none.
     fn has_excerpts(&self) -> bool {
@@ -55,7 +61,8 @@ pub trait Ledger: Send + Sync {
     }
 
     /// For a caller that has stored these inputs, and has since committed a fact that names them. Returns `false` if
-    /// it must store them again, because some were freed meanwhile with a deleted store that had them too.
+    /// it must store them again, because some were freed meanwhile with a deleted store that had them too. A caller may
+    /// be killed before this, so that fact must be one that needs nothing yet: a name, an offer or a withdrawn order.
     async fn holds_inputs(&self, _hashes: Vec<Hash>) -> Result<bool> {
         Ok(true)
     }

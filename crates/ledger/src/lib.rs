@@ -26,6 +26,7 @@ mod memory;
 mod reading;
 mod run;
 mod shelves;
+mod subject;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -46,6 +47,7 @@ pub use memory::{MemoryLedger, MemoryShelves};
 pub use reading::{Reading, read_stored};
 pub use run::{Attempt, AttemptId, Event, Moment, Outcome, Ran, RunId, Tested};
 pub use shelves::Shelves;
+pub use subject::Subject;
 pub use tidelock_inputs::Hash;
 pub use values::MAX_TIME_NS;
 

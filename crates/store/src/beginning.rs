@@ -15,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
-use tidelock_ledger::{BlobCopy, Body, Fact, Holdings, Standing};
+use tidelock_ledger::{BlobCopy, Body, Fact, Holdings, Standing, Subject};
 use tidelock_protocol::Instant;
 use tidelock_trace::{Part, Run, blocks_before};
 use tokio::sync::Mutex;
@@ -135,7 +135,7 @@ impl Beginning {
             return Ok(());
         }
         let mut watch = Watch::locating(Located::None, &sweep.store.ledger, sweep.id);
-        watch.read().await?;
+        watch.read_about(sweep, Subject::Blob(self.hash())).await?;
         let mut sound = Vec::from_iter(watch.holdings().sound_copies(self.hash()).cloned());
         if !sweep.are_enough_there(&sound, true).await? {
             sound = sweep.store.shelves.store(self.blob.content.clone(), true).await?;

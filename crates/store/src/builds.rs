@@ -65,17 +65,18 @@ impl Sweep {
         if !is_named || contents::check(&self.store, program.hash).await.is_err() {
             self.store.ledger.put_input(program.clone()).await?;
         }
-        if is_named {
-            return Ok(());
-        }
-        self.commit(request_of(Vec::new(), Some(program.hash)).into()).await?;
-        self.hold_this_build(program.hash).await
+        if is_named { self.hold_build(program).await } else { self.add_build(program).await }
     }
 
-    /// To be called once an order has named this program, which has that `hash`.
-    pub async fn hold_this_build(&self, hash: Hash) -> Result<()> {
-        if !self.store.ledger.holds_inputs(vec![hash]).await? {
-            self.store.ledger.put_input(this_program().await?).await?;
+    /// Names a `program` that has been stored, and so keeps a fleet from freeing it. Only then may an order need it.
+    pub async fn add_build(&self, program: Content) -> Result<()> {
+        self.commit(request_of(Vec::new(), Some(program.hash)).into()).await?;
+        self.hold_build(program).await
+    }
+
+    async fn hold_build(&self, program: Content) -> Result<()> {
+        if !self.store.ledger.holds_inputs(vec![program.hash]).await? {
+            self.store.ledger.put_input(program).await?;
         }
         Ok(())
     }

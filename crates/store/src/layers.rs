@@ -164,13 +164,20 @@ impl Layers {
         sweep.commit(vec![Body::Offered { listing: listing.clone() }]).await.map(|()| listing)
     }
 
-    /// Adds `layer`, unless another has offered other answers first. Returns how those differ.
-    pub async fn push(&mut self, layer: &Layer, sweep: &Sweep) -> Result<Vec<Change>> {
+    /// Adds `layer`, unless another has offered other answers first. Returns how those differ. `hold_files` is awaited
+    /// between the offer, which keeps a fleet from freeing the layer's files, and the layer, which needs them.
+    pub async fn push(
+        &mut self,
+        layer: &Layer,
+        sweep: &Sweep,
+        hold_files: impl Future<Output = Result<()>>,
+    ) -> Result<Vec<Change>> {
         let listing = self.offer(&layer.listing, sweep).await?;
         self.refresh().await?;
         let changes = self.offered.differences(&layer.listing);
         if changes.is_empty() {
             Listing::clone(&self.offered).merge(&layer.listing)?;
+            hold_files.await?;
             sweep.commit(vec![layer.spelled(listing)]).await?;
             self.refresh().await?;
         }
@@ -191,7 +198,7 @@ impl Layers {
         let admits = |known: &Listing| known.clone().merge(&layer.listing).is_ok();
         Ok(admits(&self.offered)
             && admits(&self.listing)
-            && self.push(&layer, sweep).await?.is_empty())
+            && self.push(&layer, sweep, async { Ok(()) }).await?.is_empty())
     }
 
     /// How the bundle differs from what the guests of a run have `seen`.

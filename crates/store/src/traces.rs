@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Hash, Listing, Source};
-use tidelock_ledger::{BlobCopy, ByteStream, Held, Holdings};
+use tidelock_ledger::{BlobCopy, ByteStream, Held, Holdings, Subject};
 use tidelock_trace::{Digest, Durability, Manifest, commit};
 
 use crate::attempt::digest_of;
@@ -209,7 +209,11 @@ impl Sweep {
         out: &Path,
         watch: &mut Watch,
     ) -> Result<Digest> {
-        watch.read().await?;
+        watch.read_about(self, Subject::Seed(seed)).await?;
+        if watch.survey().has_expired_runs() {
+            // Whether such a run can be made again depends on other runs.
+            watch.read().await?;
+        }
         let mut failure = match watch.history(&seed.into()).state() {
             State::Diverged(results) if digest.is_none() => {
                 let mut choices =

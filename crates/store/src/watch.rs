@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Attempt, BlobCopy, Body, Fact, Follower, Held, Holdings, Id, Ledger};
 use tidelock_ledger::{DamagedFact, OnDamage, Reading};
-use tidelock_ledger::{Order, Reason, Runs, Standing, Topic};
+use tidelock_ledger::{Order, Reason, Runs, Standing, Subject, Topic};
 
 use crate::attempt::{Entry, digest_of};
 use crate::feed::Feed;
@@ -109,6 +109,17 @@ impl Watch {
 
     pub async fn read(&mut self) -> Result<()> {
         Ok(self.follower.catch_up(|fact| self.fold.apply(fact)).await?)
+    }
+
+    /// Reads at least the facts that bear on `subject`. What it then says of anything else may be incomplete.
+    pub(crate) async fn read_about(&mut self, sweep: &Sweep, subject: Subject) -> Result<()> {
+        let Some(facts) = sweep.store.ledger.look_up(sweep.id, subject).await? else {
+            return self.read().await;
+        };
+        for fact in facts.into_iter().filter(|fact| fact.check().is_ok()) {
+            self.fold.apply(fact);
+        }
+        Ok(())
     }
 
     fn news(&mut self) -> Vec<History> {
@@ -295,9 +306,9 @@ impl Sweep {
         Ok(looks.into_iter().flatten().collect())
     }
 
-    /// It reads all the sweep's facts, so a caller that wants several histories keeps a [`Watch`].
+    /// It may read all the sweep's facts, so a caller that wants several histories keeps a [`Watch`].
     pub async fn history(&self, run: &RunName) -> Result<History> {
         let mut watch = Watch::locating(Located::None, &self.store.ledger, self.id);
-        watch.read().await.map(|()| watch.history(run))
+        watch.read_about(self, Subject::Seed(run.seed)).await.map(|()| watch.history(run))
     }
 }

@@ -161,11 +161,15 @@ impl Bundle {
             .await?;
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
             let layer = Layer { runs: vec![run.clone()], listing };
-            refuse(&layers.push(&layer, &self.sweep).await?, &self.sweep)?;
-            let (store, files) = (&self.sweep.store, layer.listing.contents().into_keys());
-            if !store.ledger.holds_inputs(files.collect()).await? {
-                contents::put_all(store, &layer.listing, &origin.source).await?;
-            }
+            let (store, files) =
+                (&self.sweep.store, layer.listing.contents().into_keys().collect());
+            let hold_files = async {
+                if !store.ledger.holds_inputs(files).await? {
+                    contents::put_all(store, &layer.listing, &origin.source).await?;
+                }
+                Ok(())
+            };
+            refuse(&layers.push(&layer, &self.sweep, hold_files).await?, &self.sweep)?;
         }
         Ok(())
     }

@@ -95,7 +95,9 @@ impl Runner {
     /// Gives a fleet's keepers those inputs that they lack, as after a rollback, and that the submitter has.
     pub(crate) async fn restore_lacking_inputs(&self) -> Result<()> {
         let Some(origin) = &self.origin else { return Ok(()) };
-        let needed = self.bundle.layers().await?.contents(&self.sweep).into_iter().collect();
+        let needed = Vec::from_iter(self.bundle.layers().await?.contents(&self.sweep));
+        // The submitter that named the sweep may have been killed before it could hold them.
+        self.sweep.store.ledger.holds_inputs(needed.clone()).await?;
         let mut lost = BTreeSet::from_iter(self.sweep.store.ledger.lacking_inputs(needed).await?);
         self.repair_from_origin(&mut lost, origin).await?;
         if !lost.is_empty() {

@@ -52,16 +52,40 @@ fn nor_does_it_delete_a_store_that_has_been_started_or_used_since() {
     let first = earlier.start("twice", &[]);
     [&first, &used].into_iter().for_each(|store| earlier.delete(store));
 
+    // Their receipts would delete both stores before anybody could use them.
+    let shelves = [0, 1].map(Node::Shelf);
+    shelves.into_iter().for_each(|shelf| fleet.kill(shelf));
     go_back(&mut fleet);
     let later = User::new(&fleet);
     let mut second = later.start("twice", &[]);
     assert_eq!(first.id, second.id);
-    later.finish(&mut second, 0..5);
     later.use_again(&used).unwrap();
+    shelves.into_iter().for_each(|shelf| fleet.start(shelf));
+    later.finish(&mut second, 0..5);
     later.finish(&mut used, 0..5);
     for user in [&earlier, &later, &User::new(&fleet)] {
         assert!(user.finds(&second) && user.finds(&used));
     }
+}
+
+#[test]
+fn the_shelves_keep_a_deleted_store_away_though_its_deleter_never_calls_again() {
+    let mut fleet = started();
+    let user = User::new(&fleet);
+    let (kept, mut doomed) = (user.start("kept", &[]), user.start("doomed", &[]));
+    user.finish(&mut doomed, 0..5);
+    fleet.back_up(KEEPER, "old");
+    user.delete(&doomed);
+    let receipts = fleet.local.disk(Node::Shelf(0)).join("receipts/receipts");
+    eventually("a shelf has heard", || receipts.read_dir().is_ok_and(|files| files.count() > 0));
+    eventually("it is cleared", || fleet.log(KEEPER).contains("cleared a deleted store away"));
+
+    go_back(&mut fleet);
+    let stranger = User::new(&fleet);
+    eventually("it is deleted again", || {
+        block_on(stranger.ledger.catalog_of(doomed.id)).unwrap().is_deleted(doomed.id)
+    });
+    assert!(stranger.finds(&kept) && !stranger.finds(&doomed));
 }
 
 #[test]

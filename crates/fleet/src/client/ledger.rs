@@ -7,21 +7,24 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Body, Method, RequestBuilder, Response};
+use reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
 use tidelock_ledger::{
-    ByteStream, Content, Cursor, Error, Event, Fact, Hash, Ledger, Page, Result, Topic,
+    ByteStream, Content, Cursor, Error, Event, Fact, Hash, Ledger, Page, Result, Subject, Topic,
 };
 use tracing::warn;
 
 use super::receipts::Proof;
 use super::{Attempt, CALL_TIMEOUT, Client, Fill, Miss};
-use crate::wire::{self, Appended, BATCH_BYTES, Position, Read, Receipt, SignedPage, Voucher};
+use crate::wire::{
+    self, Appended, BATCH_BYTES, LookUp, Position, Read, Receipt, SignedPage, Voucher,
+};
 use crate::{Server, audit};
 
 /// How often a download may break off without having got further.
 const FRUITLESS_DOWNLOADS: u32 = 3;
 /// A keeper may have to ask the others for each.
 const HASHES_AT_ONCE: usize = 1000;
+const WAIT_FOR_NEWS: Duration = Duration::from_secs(20);
 
 #[async_trait]
 impl Ledger for Client {
@@ -55,6 +58,25 @@ impl Ledger for Client {
         let (page, told) = self.ask_for_page(topic, from, wait).await?;
         self.keep(told).await?;
         Ok(page)
+    }
+
+    async fn look_up(&self, sweep: Hash, subject: Subject) -> Result<Option<Vec<Fact>>> {
+        let kept = self.receipts.kept(Topic::Runs(sweep));
+        let body = wire::encode(&LookUp { sweep, subject, kept });
+        let fill = |request: RequestBuilder| request.body(body.clone());
+        // A keeper of an earlier version takes the path for a duty's, which only the elected keeper may deny.
+        let (answer, before) = match self
+            .post(wire::LOOK_UP, CALL_TIMEOUT, &|request| self.relayed(fill(request)))
+            .await
+        {
+            Err(Error::Refused(text)) if text == StatusCode::NOT_FOUND.to_string() => {
+                return Ok(None);
+            }
+            answer => answer?,
+        };
+        let Some(signed) = wire::decode(&answer)? else { return Ok(None) };
+        let (page, told) = self.open_page(signed, before, None).await?;
+        self.keep(told).await.map(|()| Some(page.facts))
     }
 
     fn has_excerpts(&self) -> bool {
@@ -108,6 +130,17 @@ struct Told {
 }
 
 impl Client {
+    /// Gets a receipt for each fact of `topic` as it comes, and so notices a rollback at once. Returns when a call fails.
+    pub(crate) async fn keep_receipts_for(&self, topic: Topic) -> Error {
+        let mut from = self.receipts.kept(topic);
+        loop {
+            match self.read(topic, from, WAIT_FOR_NEWS).await {
+                Ok(page) => from = page.next,
+                Err(error) => return error,
+            }
+        }
+    }
+
     async fn ask_for_page(
         &self,
         topic: Topic,
@@ -119,7 +152,18 @@ impl Client {
         let timeout = wait.saturating_add(CALL_TIMEOUT);
         let (answer, before) =
             self.post(wire::READ, timeout, &|request| request.body(body.clone())).await?;
-        let signed: SignedPage = wire::decode(&answer)?;
+        // The receipts for earlier pages may have been deleted meanwhile.
+        let leaves_no_gap = from == kept || from == Cursor::default();
+        self.open_page(wire::decode(&answer)?, before, leaves_no_gap.then_some(topic)).await
+    }
+
+    /// With its receipt, there are receipts for the topic that it `completes` up to the page's end.
+    async fn open_page(
+        &self,
+        signed: SignedPage,
+        before: Vec<Position>,
+        completes: Option<Topic>,
+    ) -> Result<(Page, Told)> {
         let page = signed.decode()?;
         let SignedPage { facts, signature, ties, next, ledger: now, .. } = signed;
         let mut proof = None;
@@ -127,9 +171,7 @@ impl Client {
             let inputs = self
                 .inputs_to_keep(page.facts.iter().filter_map(wire::needed_input).collect())
                 .await;
-            // The receipts for earlier pages may have been deleted meanwhile.
-            let leaves_no_gap = from == kept || from == Cursor::default();
-            let page_end = leaves_no_gap.then_some((topic, next));
+            let page_end = completes.map(|topic| (topic, next));
             proof = Some(Proof {
                 receipt: Receipt { facts, voucher: Voucher { signature, ties } },
                 page_end,

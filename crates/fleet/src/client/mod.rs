@@ -119,7 +119,7 @@ impl Client {
             restored_facts: AtomicU64::new(0),
             rollbacks: AtomicU64::new(0),
         };
-        // A shelf is told no facts, and may offer none.
+        // A shelf keeps its few receipts on its own disk.
         let all = tidelock_store::receipts_folder().filter(|_| plan.member.role != Role::Shelf);
         let authority = plan.credentials.authority_hash()?;
         Ok(Self {
@@ -193,18 +193,22 @@ impl Client {
     ) -> Result<A> {
         let body = Bytes::from(serde_json::to_vec(question).map_err(refused)?);
         let fill = |request: RequestBuilder| {
-            let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
-            if Instant::now() < *self.relay_until() {
-                request.header(wire::RELAY, "yes")
-            } else {
-                request
-            }
+            self.relayed(request.header(CONTENT_TYPE, "application/json").body(body.clone()))
         };
         let (answer, _) = self.post(path, timeout, &fill).await?;
         // A handler that returns nothing answers with an empty body.
         let answer = if answer.is_empty() { &b"null"[..] } else { &answer };
         serde_json::from_slice(answer)
             .map_err(|error| refused(format_args!("the answer to {path} is malformed: {error}")))
+    }
+
+    /// Lets any keeper pass `request` on to the elected one, if that has lately been out of reach.
+    fn relayed(&self, request: RequestBuilder) -> RequestBuilder {
+        if Instant::now() < *self.relay_until() {
+            request.header(wire::RELAY, "yes")
+        } else {
+            request
+        }
     }
 
     /// Returns the answer, and the positions that the keeper has said that it knows.

@@ -32,6 +32,16 @@ impl Founding {
     pub fn name(&self) -> String {
         format!("{:.16}", Hash::of(&wire::encode(self)).to_string())
     }
+
+    /// Whether too few of its journals were originals to show that no confirmed fact is missing.
+    pub fn is_on_copies(&self) -> bool {
+        self.0.iter().flatten().filter(|ticket| ticket.is_original).count() < majority(self.0.len())
+    }
+
+    /// Whether it may have a store whose deletion it has lost.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.is_on_copies() && self.0.iter().flatten().any(|ticket| ticket.journal.count > 0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

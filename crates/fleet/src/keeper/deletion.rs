@@ -13,9 +13,6 @@ use super::ledger::{OwnLedger, patiently};
 use super::peers::{WallClock, WhatAreYouDoing};
 use crate::wire::{self, BATCH_BYTES};
 
-/// So that a deletion is never a large fact. A receipt doesn't restore that of a store which has had more.
-const MAX_USES: usize = 10_000;
-
 /// A store's entry in the catalog as it was at one moment.
 pub struct Snapshot {
     sweep: Hash,
@@ -71,7 +68,7 @@ impl OwnLedger {
         let (at_ms, mut conditionals) = (self.fleet_clock_ms().await?, Vec::new());
         for Snapshot { sweep, name, uses, ends, .. } in stores {
             let Some(name) = name else { continue };
-            let uses = uses.into_iter().take(MAX_USES).collect();
+            let uses = uses.into_iter().take(Deletion::MAX_USES).collect();
             let deletion = Deletion { name, by: by.map(String::from), at_ms, uses };
             conditionals
                 .push(Conditional::new(&Fact::of_sweep(sweep, Body::StoreDeleted(deletion)), ends));
@@ -122,25 +119,46 @@ impl OwnLedger {
         reached.ok_or_else(|| wire::unavailable("too few keepers answer"))
     }
 
+    /// Commits a `deletion` that this ledger has lost, unless the store has been used since. Returns whether the
+    /// store is now deleted.
+    pub(super) async fn delete_unless_used(
+        &self,
+        sweep: Hash,
+        deletion: &Deletion,
+    ) -> Result<bool> {
+        let fact = Fact::of_sweep(sweep, Body::StoreDeleted(deletion.clone()));
+        loop {
+            let store = self.snapshot(sweep).await?;
+            if self.facts.is_deleted(sweep, self.barrier().await?)? {
+                return Ok(true);
+            }
+            if !deletion.knew_all(&store.uses) {
+                return Ok(false);
+            }
+            self.commit_if(vec![Conditional::new(&fact, store.ends)]).await?;
+        }
+    }
+
     /// Commits a deletion or a retention that a receipt has brought, unless that could cost a store which is now kept.
     /// The ledger has gone back, and users may since have started that store anew, or have relied on its retention.
     /// Returns whether it did.
     pub(super) async fn restore_warily(&self, fact: Fact) -> Result<bool> {
         match (fact.sweep, &fact.body) {
-            (Some(sweep), Body::StoreDeleted(deletion)) => loop {
-                let store = self.snapshot(sweep).await?;
-                if self.facts.is_deleted(sweep, self.barrier().await?)? {
-                    return Ok(self.facts.lacking(vec![fact.encode().into()]).is_empty());
-                }
-                if !store.uses.is_subset(&deletion.uses.iter().copied().collect()) {
+            (Some(sweep), Body::StoreDeleted(deletion)) => {
+                if !self.delete_unless_used(sweep, deletion).await? {
                     warn!(
                         store = deletion.name,
                         "a receipt's deletion is not restored, since the store has been used again"
                     );
-                    return Ok(false);
                 }
-                self.commit_if(vec![Conditional::new(&fact, store.ends)]).await?;
-            },
+                Ok(self.facts.lacking(vec![fact.encode().into()]).is_empty())
+            }
+            // A store that is kept would otherwise never be cleared away.
+            (Some(sweep), Body::StoreCleared { .. })
+                if self.facts.is_deleted(sweep, self.facts.position())? =>
+            {
+                self.commit(vec![fact.encode().into()]).await.map(|_| true)
+            }
             (_, Body::Retention(retention)) => {
                 let ends = vec![(Topic::Fleet, self.end_of(Topic::Fleet).await?)];
                 let is_safe =

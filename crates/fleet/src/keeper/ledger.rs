@@ -16,7 +16,7 @@ use super::index::{Entry, Part};
 use super::voter::Voter;
 use super::{Keeper, State};
 use crate::wire::{
-    self, BATCH_BYTES, Position, Read, Receipt, Restored, SignedPage, Ties, Voucher,
+    self, BATCH_BYTES, LookUp, Position, Read, Receipt, Restored, SignedPage, Ties, Voucher,
 };
 
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -24,6 +24,8 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 const READ_ONLY_WAIT: Duration = Duration::from_secs(2);
 /// A duty's call is repeated for so long. Its term ends sooner if the keeper can't serve.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A shelf that finds no keeper tries again within a second.
+const SHELVES_HEAD_START: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -82,6 +84,17 @@ impl OwnLedger {
             self.barrier().await?;
         }
         Ok(())
+    }
+
+    /// Returns once the shelves have had time to bring back the deletions that backups lack.
+    pub(super) async fn after_shelves(&self) {
+        if let Some(voter) = self.voter.as_ref().filter(|voter| voter.cluster.may_have_gone_back())
+        {
+            let opening = *voter.first_called.get_or_init(Instant::now) + SHELVES_HEAD_START;
+            if Instant::now() < opening {
+                tokio::time::sleep_until(opening).await;
+            }
+        }
     }
 
     /// Fails if the confirmed position `ledger` has the deletion of a sweep that one of `facts` is about.
@@ -157,6 +170,21 @@ impl OwnLedger {
         let (page, ledger) =
             self.unsigned_page(Part::Topic(topic), (from, Reader::Client { kept }), wait).await?;
         let follows = matches!(topic, Topic::Inputs(_)).then_some((topic, page.start));
+        self.sign(page, follows, ledger)
+    }
+
+    pub async fn page_about(&self, question: LookUp) -> Result<Option<SignedPage>> {
+        let (LookUp { sweep, subject, kept }, ledger) = (question, self.barrier().await?);
+        let page = self.facts.look_up((sweep, subject), kept, ledger).await?;
+        page.map(|page| self.sign(page, None, ledger)).transpose()
+    }
+
+    fn sign(
+        &self,
+        page: TopicPage,
+        follows: Option<(Topic, Cursor)>,
+        ledger: Position,
+    ) -> Result<SignedPage> {
         let is_news = !page.is_kept && !page.facts.is_empty();
         let voucher = is_news.then(|| self.vouch(&page.facts, follows, ledger)).transpose()?;
         Ok(SignedPage {
@@ -186,7 +214,8 @@ impl OwnLedger {
             let unmet = Vec::from_iter(unmet.map(|&(topic, _)| Some(topic)));
             for fact in journal.lacking(facts.clone()) {
                 let decoded = Fact::decode_checksummed(&fact)?;
-                if matches!(decoded.body, Body::StoreDeleted(_) | Body::Retention(_)) {
+                if decoded.topic() == Topic::Deletions || matches!(decoded.body, Body::Retention(_))
+                {
                     deleting.push(decoded);
                 } else if unmet.contains(&layers_of(&fact)?) {
                     withheld += 1;

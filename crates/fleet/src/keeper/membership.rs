@@ -21,13 +21,14 @@ use super::decision::{
     is_full, must_leave,
 };
 use super::etcd::{self, Etcd, EtcdProcess, Membership};
-use super::facts::{Facts, RESERVE_BYTES};
+use super::facts::{Facts, RESERVE_BYTES, salvage};
 use super::ledger::OwnLedger;
 use super::merge::Merge;
 use super::peers::{Admission, Admit, Mark, OldestEtcd, Promote, WhatAreYouDoing};
 use super::voter::Voter;
 use super::witness::{Witness, note_of_skipping};
-use super::{Folder, Keeper, State, election};
+use super::{Folder, Keeper, State, election, overruling};
+use crate::locked;
 use crate::wire::{Position, unavailable};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -88,6 +89,12 @@ impl Life {
         self.folder.take_again().and_then(|()| self.keeper.inputs.prepare()).map_err(failed)?;
         let (path, key) =
             (self.journal.clone(), self.keeper.derive_key("Tidelock 2027 ids of facts"));
+        let overruled = locked(&self.keeper.overruled).take();
+        if let Some(deletion) = overruled {
+            let (path, is_wanted) = (path.clone(), overruling::outlives(deletion)?);
+            let aside = blocking(move || salvage(&path, is_wanted)).await?;
+            info!(kept_as = %aside.display(), "dropped a deletion from the journal");
+        }
         let (facts, _) = blocking(move || Facts::open(&path, key)).await?;
         info!(facts = facts.position().facts(), "opened the journal");
         Ok(facts)

@@ -1,12 +1,14 @@
 //! Making one keeper's journal the union of itself and another's.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use tidelock_ledger::{Body, Fact, Result};
+use tidelock_ledger::{Body, Fact, Result, SkippedJournal};
 
 use super::decision::{Founding, KeeperIndex};
 use super::facts::Facts;
+use super::overruling;
 use super::peers::{Contribute, JournalPage, Mark, Peers, ReadJournal};
 use super::witness::ends_by_return;
 use crate::wire::{self, Position};
@@ -40,10 +42,13 @@ impl<'a> Merge<'a> {
         Self { is_original, ..self }
     }
 
-    /// Adds all that the other journal has.
+    /// Adds all that the other journal has, unless a deletion there is [overruled](overruling).
     pub async fn pull(&mut self) -> Result<()> {
         loop {
             let page = self.peers.ask(self.other, &ReadJournal(self.resume.clone())).await?;
+            if self.own_skippings(&page.facts).is_empty() && !self.facts.is_returning.load(SeqCst) {
+                overruling::judge_page(&page.facts, self.facts, self.peers).await?;
+            }
             if self.add(page).await? {
                 return Ok(());
             }
@@ -84,8 +89,11 @@ impl<'a> Merge<'a> {
 
     /// Returns whether the page was the last.
     async fn add(&mut self, page: JournalPage) -> Result<bool> {
-        let notes = if self.is_original { self.notes_of_merging(&page.facts) } else { Vec::new() };
-        let groups = vec![page.facts, notes];
+        let skippings = self.own_skippings(&page.facts);
+        self.facts.is_returning.fetch_or(!skippings.is_empty(), SeqCst);
+        let ended = skippings.into_iter().filter(|note| self.is_original && ends_by_return(note));
+        let notes = ended.map(|note| Fact::of_fleet(Body::JournalMerged(note)).encode().into());
+        let groups = vec![page.facts, notes.collect()];
         self.facts.make_room(&groups, 0).await?;
         self.facts.append(groups).await?;
         let start = self.resume.iter().find(|position| position.count == page.start);
@@ -94,16 +102,16 @@ impl<'a> Merge<'a> {
         Ok(page.is_last)
     }
 
-    fn notes_of_merging(&self, facts: &[Bytes]) -> Vec<Bytes> {
+    /// The occasions on which this keeper was skipped, and of which `facts` first tell it.
+    fn own_skippings(&self, facts: &[Bytes]) -> Vec<SkippedJournal> {
         let note = |fact: &Bytes| match Fact::decode_checksummed(fact).ok()?.body {
-            Body::JournalSkipped(skipped)
-                if skipped.keeper == self.peers.name(self.peers.me) && ends_by_return(&skipped) =>
-            {
-                Some(Fact::of_fleet(Body::JournalMerged(skipped)).encode().into())
+            Body::JournalSkipped(skipped) if skipped.keeper == self.peers.name(self.peers.me) => {
+                Some(skipped)
             }
             _ => None,
         };
-        self.facts.lacking(facts.to_vec()).iter().filter_map(note).collect()
+        let rare = facts.iter().filter(|fact| Fact::sweep_if_routine(fact, drop).is_none());
+        self.facts.lacking(rare.cloned().collect()).iter().filter_map(note).collect()
     }
 }
 

@@ -19,6 +19,7 @@ mod membership;
 mod merge;
 #[cfg(test)]
 mod model;
+mod overruling;
 mod peers;
 mod read_only;
 mod relay;
@@ -181,6 +182,7 @@ pub async fn serve(
         office: watch::Sender::new(None),
         failure: watch::Sender::new(None),
         cannot_open: AtomicBool::new(false),
+        overruled: Default::default(),
         revocations: Revocations::default(),
         relay: relay::Relay::new(&peers),
         elections: AtomicU64::new(0),
@@ -290,6 +292,8 @@ struct Keeper {
     failure: watch::Sender<Option<String>>,
     /// Whether its last try to open its journal has failed.
     cannot_open: AtomicBool,
+    /// A deletion that it is to drop before it opens its journal again.
+    overruled: std::sync::Mutex<Option<bytes::Bytes>>,
     revocations: Revocations,
     relay: relay::Relay,
     /// As [`Status::elections`].

@@ -116,6 +116,16 @@ impl Call for Contribute {
     type Answer = ();
 }
 
+/// Has a keeper that doesn't vote drop this [deletion](super::overruling) from its journal.
+#[derive(Serialize, Deserialize)]
+pub struct Overrule(pub Bytes);
+
+impl Call for Overrule {
+    const PATH: &str = "/peer/overrule";
+    const TIMEOUT: Duration = REPORT_TIMEOUT;
+    type Answer = ();
+}
+
 /// Has a keeper's old member of etcd replaced by a learner.
 #[derive(Serialize, Deserialize)]
 pub struct Admit {

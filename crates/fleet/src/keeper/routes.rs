@@ -11,15 +11,15 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use tidelock_ledger::{Error, Hash, Result, Revocation};
+use tidelock_ledger::{Error, Hash, Result, Revocation, Topic};
 use tower::ServiceExt;
 use tracing::warn;
 
 use super::ledger::OwnLedger;
 use super::peers::{
     Admit, Call, CatchUp, Confirm, Contribute, DigestOfInputs, FreeInputs, HasYourDiskFailed,
-    HoldInputs, KeepInput, ListInputs, MarkInputs, OWN_INPUTS, OldestEtcd, Promote, ReadJournal,
-    ServedJournal, WallClock, WhatAreYouDoing,
+    HoldInputs, KeepInput, ListInputs, MarkInputs, OWN_INPUTS, OldestEtcd, Overrule, Promote,
+    ReadJournal, ServedJournal, WallClock, WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
 use super::{Keeper, clocks, merge, relay, sponsor};
@@ -65,6 +65,7 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
     let ledger = Router::new()
         .route(wire::APPEND, post(append))
         .route(wire::READ, post(read))
+        .route(wire::LOOK_UP, post(look_up))
         .route(wire::RECEIPTS, post(restore))
         .route(wire::PROOF, post(prove))
         .route(wire::READ_INPUTS, post(read_inputs))
@@ -102,6 +103,9 @@ async fn ledger_for(
     headers: &HeaderMap,
 ) -> Answer<OwnLedger> {
     let ledger = OwnLedger::for_client(keeper)?;
+    if client.member.role.is_client() {
+        ledger.after_shelves().await;
+    }
     ledger.catch_up_to_within(gate::SERVER_PATIENCE).await?;
     keeper.revocations.catch_up(&ledger.facts).await?;
     keeper.revocations.gate.admit(client).map_err(refused)?;
@@ -129,7 +133,8 @@ async fn with_ledger(
     mut request: Request,
     next: Next,
 ) -> Answer<Response> {
-    if role == Role::Shelf {
+    // A shelf keeps receipts for the deletions.
+    if role == Role::Shelf && ![wire::READ, wire::RECEIPTS].contains(&request.uri().path()) {
         return Err(forbidden(role, "use the ledger").into());
     }
     let ledger = ledger_for(&keeper, &client, request.headers()).await?;
@@ -159,8 +164,20 @@ async fn append(
     Ok(wire::encode(&Appended { signature, ledger: position, ties }))
 }
 
-async fn read(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
-    Ok(wire::encode(&ledger.page(wire::decode(&body)?).await?))
+async fn read(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(role): Extension<Role>,
+    body: Bytes,
+) -> Answer<Bytes> {
+    let question: wire::Read = wire::decode(&body)?;
+    if role == Role::Shelf && question.topic != Topic::Deletions {
+        return Err(forbidden(role, "use the ledger").into());
+    }
+    Ok(wire::encode(&ledger.page(question).await?))
+}
+
+async fn look_up(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
+    Ok(wire::encode(&ledger.page_about(wire::decode(&body)?).await?))
 }
 
 async fn restore(
@@ -311,7 +328,11 @@ fn peer_routes() -> Router<Arc<Keeper>> {
             keeper.voter()?.confirm(question).await
         }))
         .merge(call(async |keeper: Arc<Keeper>, Contribute(facts)| {
-            keeper.voter()?.commit(facts).await.map(drop)
+            OwnLedger::of(&keeper, &keeper.voter()?).take_contribution(facts).await
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, Overrule(deletion)| {
+            keeper.drop_deletion(deletion);
+            Ok(())
         }))
         .merge(call(async |keeper: Arc<Keeper>, request: Admit| {
             sponsor::admit(&keeper, &*keeper.voter()?, request).await

@@ -45,6 +45,8 @@ pub struct Voter {
     pub cluster: Founding,
     pub etcd: Etcd,
     pub facts: Arc<Facts>,
+    /// When a client first found it serving.
+    pub first_called: std::sync::OnceLock<Instant>,
     peers: Peers,
     /// Where the journal has lately been, the latest last. It is never empty.
     marks: watch::Sender<VecDeque<Mark>>,
@@ -77,6 +79,7 @@ impl Voter {
         let (requests, receiver) = mpsc::channel(WAITING_REQUESTS);
         let voter = Self {
             marks: watch::Sender::new([mark].into()),
+            first_called: Default::default(),
             confirmed: watch::Sender::new(None),
             current_at: watch::Sender::new(None),
             asked: watch::Sender::default(),

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Error, Result, SkippedJournal, blocking};
 
-use super::decision::{Founding, majority};
+use super::decision::Founding;
 use super::etcd::{self, EtcdProcess};
 use super::facts::Facts;
 use super::voter::Voter;
@@ -26,8 +26,7 @@ const ON_COPIES: &str = "-on-copies";
 
 /// Returns the note that the keeper `skipped` had no part in founding `cluster`.
 pub fn note_of_skipping(skipped: &str, cluster: &Founding) -> SkippedJournal {
-    let originals = cluster.0.iter().flatten().filter(|ticket| ticket.is_original).count();
-    let doubt = if originals < majority(cluster.0.len()) { ON_COPIES } else { "" };
+    let doubt = if cluster.is_on_copies() { ON_COPIES } else { "" };
     SkippedJournal { keeper: skipped.into(), founding: cluster.name() + doubt }
 }
 

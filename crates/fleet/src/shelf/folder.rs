@@ -14,6 +14,7 @@ use crate::Plan;
 const LABEL: &str = "shelf.json";
 pub const BLOBS: &str = "blobs";
 pub const UPLOADS: &str = "uploads";
+pub const RECEIPTS: &str = "receipts";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const RAMFS_MAGIC: FsWord = 0x8584_58f6;
 const FORMAT: u32 = 1;
@@ -36,7 +37,11 @@ struct Label {
 impl Folder {
     /// `path` must be empty, or have been this shelf's at any time.
     pub fn open(path: &Path, plan: &Plan) -> io::Result<Self> {
-        let top = private::folder(path, |top| top.file(LABEL).is_ok())?;
+        // A shelf whose folder is emptied while it runs may keep a receipt there before it ends.
+        let has_only_receipts = |top: &Directory| {
+            top.entries().is_ok_and(|all| matches!(&all[..], [only] if only.name == RECEIPTS))
+        };
+        let top = private::folder(path, |top| top.file(LABEL).is_ok() || has_only_receipts(top))?;
         let path = path.canonicalize()?;
         top.as_file().try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => invalid("another shelf is running in that folder"),

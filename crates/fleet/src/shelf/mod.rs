@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidelock_ledger::{Error, Topic};
 use tokio::net::TcpListener;
 use tracing::warn;
 
@@ -60,6 +61,8 @@ pub struct Shelf {
     listener: TcpListener,
     tls: rustls::ServerConfig,
     keepers: Client,
+    /// A client of its own, since a keeper of an earlier version refuses a shelf's receipts.
+    witness: Client,
     address: Address,
 }
 
@@ -81,6 +84,7 @@ impl Shelf {
         let server = plan.own_server(Role::Shelf)?.clone();
         let (keepers, tls) = (Client::new(plan)?, plan.credentials.server_config()?);
         let folder = Folder::open(folder, plan)?;
+        let witness = Client::new(plan)?.with_receipts_in(folder.path.join(folder::RECEIPTS));
         let shared = Arc::new(Shared {
             name: server.name,
             start: random_hex::<8>()?,
@@ -91,12 +95,12 @@ impl Shelf {
             keep_free_bytes: options.keep_free_bytes,
         });
         let listener = listener::bind(&server.address, options.listen).await?;
-        Ok(Self { shared, listener, tls, keepers, address: server.address })
+        Ok(Self { shared, listener, tls, keepers, witness, address: server.address })
     }
 
     /// Returns only if the folder has been changed.
     pub async fn serve(self) -> io::Error {
-        let Self { shared, listener, tls, keepers, address } = self;
+        let Self { shared, listener, tls, keepers, witness, address } = self;
         let watching = async {
             loop {
                 tokio::time::sleep(WATCH_INTERVAL).await;
@@ -111,6 +115,7 @@ impl Shelf {
             never = listener::serve(listener, tls, revocations.gate.clone(), routes, None) => match never {},
             never = revocations.follow(&keepers) => match never {},
             never = announce(keepers.clone(), address) => match never {},
+            never = witness_deletions(witness) => match never {},
             never = shared.disk.keep_trying() => match never {},
             error = watching => error,
         }
@@ -123,6 +128,16 @@ async fn announce(keepers: Client, address: Address) -> Infallible {
         let joined = audit::join(&keepers, &address).await;
         let pause = joined.inspect_err(|error| warn!(%error, "can't join the fleet yet"));
         tokio::time::sleep(pause.map_or(ANNOUNCE_INTERVAL / 10, |()| ANNOUNCE_INTERVAL)).await;
+    }
+}
+
+/// Keeps a receipt for every deletion, so that keepers which go back to backups bring back no deleted store.
+async fn witness_deletions(keepers: Client) -> Infallible {
+    loop {
+        if let Error::Refused(_) = keepers.keep_receipts_for(Topic::Deletions).await {
+            tokio::time::sleep(ANNOUNCE_INTERVAL).await;
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
     }
 }
 

@@ -154,7 +154,10 @@ fn an_attempt_and_a_blob_are_known_by_their_start() {
         let expected = matches!(fact.body, Body::Attempt(_) | Body::Blob(_));
         assert_eq!(Fact::is_attempt_or_blob(&fact.encode()), expected, "{fact:?}");
         let sweep = fact.sweep.filter(|_| fact.is_routine());
-        assert_eq!(Fact::sweep_if_routine(&fact.encode()), sweep, "{fact:?}");
+        let mut subjects = Vec::new();
+        let found = Fact::sweep_if_routine(&fact.encode(), |subject| subjects.push(subject));
+        assert_eq!(found, sweep, "{fact:?}");
+        assert!(sweep.is_none() || subjects.into_iter().eq(fact.subjects()), "{fact:?}");
     }
 }
 

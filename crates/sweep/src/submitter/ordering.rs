@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidelock_inputs::{Hash, Listing};
-use tidelock_ledger::Body;
+use tidelock_ledger::{Body, Content};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -181,7 +181,9 @@ impl Submitter {
                 local.desk.tell(|dispatcher, now| dispatcher.wake(sweep, fold, now))
             }
             Crew::Fleet(fleet) if fleet.binary.is_none() => {
-                fleet.binary = Some(upload_this_program(&self.sweep).await?)
+                let program = upload_this_program(&self.sweep).await?;
+                while tolerate(self.sweep.add_build(program.clone()).await, true)?.is_none() {}
+                fleet.binary = Some(program.hash);
             }
             Crew::Fleet(_) => {}
         }
@@ -190,11 +192,7 @@ impl Submitter {
         self.crew.attend(&order, sweep);
         // A run that a hunt still owes may be one that hangs, and must then hold up no other.
         let additions = self.additions(&runs, self.asked.is_none().then_some(1));
-        self.send([order].into_iter().chain(additions).collect()).await?;
-        if let Crew::Fleet(Fleet { binary: Some(binary), .. }) = self.crew {
-            while tolerate(self.sweep.hold_this_build(binary).await, true)?.is_none() {}
-        }
-        Ok(())
+        self.send([order].into_iter().chain(additions).collect()).await
     }
 
     /// Tells a fleet how to make the `first` run again, before that can be lost. It takes an order, which is
@@ -327,11 +325,11 @@ impl Submitter {
     }
 }
 
-/// Returns the hash by which workers of other versions can fetch it.
-async fn upload_this_program(sweep: &Sweep) -> Result<Hash> {
+/// Lets workers of other versions fetch this program, and returns it.
+async fn upload_this_program(sweep: &Sweep) -> Result<Content> {
     let content = this_program().await?;
     while tolerate(sweep.store.ledger.put_input(content.clone()).await.map_err(Error::from), true)?
         .is_none()
     {}
-    Ok(content.hash)
+    Ok(content)
 }

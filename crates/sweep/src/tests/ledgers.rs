@@ -81,7 +81,9 @@ async fn of_two_offers_for_one_path_the_later_gives_way() {
     let sweep = &fixture.sweep;
     let (mut first, mut second) = (Layers::unread(sweep), Layers::unread(sweep));
     let layers = [layer("missing"), layer("directory")];
-    let pushed = tokio::join!(first.push(&layers[0], sweep), second.push(&layers[1], sweep));
+    let hold = || async { Ok(()) };
+    let pushed =
+        tokio::join!(first.push(&layers[0], sweep, hold()), second.push(&layers[1], sweep, hold()));
     assert_eq!(pushed.0.unwrap().len() + pushed.1.unwrap().len(), 1);
     assert_eq!(Layers::read(sweep).await.unwrap().each.len(), 1);
 }

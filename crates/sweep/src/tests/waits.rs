@@ -34,7 +34,12 @@ async fn a_wait_that_is_dated_in_the_future_hides_no_other() {
     let mut layer = layers::Layer::default();
     let nothing = Source::folder(fixture.folder.path()).unwrap();
     layer.listing.record(&nothing, answered.question, &answered.path).unwrap();
-    layers::Layers::read(&fixture.sweep).await.unwrap().push(&layer, &fixture.sweep).await.unwrap();
+    layers::Layers::read(&fixture.sweep)
+        .await
+        .unwrap()
+        .push(&layer, &fixture.sweep, async { Ok(()) })
+        .await
+        .unwrap();
     for (started_ms, input) in [(u64::MAX, answered), (1, open)] {
         let attempt = AttemptId { started_ms, nonce: 0 };
         let entry = Entry { attempt, event: Event::Waiting(input) };

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod conditions;
+mod lookup;
 mod pages;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,8 @@ use tracing::warn;
 
 pub use self::conditions::Conditional;
 pub use self::pages::{Reader, TopicPage};
-use self::volume::{Volume, salvage};
+use self::volume::Volume;
+pub use self::volume::salvage;
 use super::index::{Entry, FactId, Index, Ordinal, Part};
 use crate::locked;
 use crate::wire::{self, Position};
@@ -50,6 +52,8 @@ pub struct Facts {
     readers: Semaphore,
     failure: watch::Sender<Option<String>>,
     has_served: AtomicBool,
+    /// Whether it has learnt that it was skipped, and has not served since.
+    pub is_returning: AtomicBool,
     /// The latest positions that clients have named, and those before.
     told: std::sync::Mutex<[HashSet<Position>; 2]>,
 }
@@ -91,7 +95,7 @@ impl Facts {
     pub fn open(path: &Path, key: [u8; 32]) -> Result<(Arc<Self>, bool)> {
         let (volume, is_whole) = match Volume::load(path, key) {
             Err(damage @ Error::Damaged(_)) => {
-                let aside = salvage(path)?;
+                let aside = salvage(path, |_| true)?;
                 warn!(kept_as = %aside.display(), "{damage}; the other keepers will fill the gap");
                 (Volume::load(path, key)?, false)
             }
@@ -103,6 +107,7 @@ impl Facts {
             readers: Semaphore::new(READS_AT_ONCE),
             failure: watch::Sender::new(None),
             has_served: AtomicBool::new(false),
+            is_returning: AtomicBool::new(false),
             told: Default::default(),
         };
         Ok((facts.into(), is_whole))
@@ -127,6 +132,7 @@ impl Facts {
     /// Notes that a round has shown this journal to have every fact that was confirmed before it.
     pub fn note_serving(&self) {
         self.has_served.store(true, SeqCst);
+        self.is_returning.store(false, SeqCst);
     }
 
     /// The position, if that has happened since the journal was opened, and it is still sound.
@@ -317,7 +323,8 @@ impl Facts {
         .await
     }
 
-    fn fail(&self, error: &Error) {
+    /// Makes the keeper open the journal again.
+    pub fn fail(&self, error: &Error) {
         self.failure.send_replace(Some(error.to_string()));
     }
 

@@ -166,11 +166,11 @@ impl Volume {
     }
 }
 
-/// Replaces the journal by one with all that can be read of it. Returns the old file's new name.
-pub fn salvage(path: &Path) -> Result<PathBuf> {
+/// Replaces the journal by one with all that can be read of it, and `is_wanted`. Returns the old file's new name.
+pub fn salvage(path: &Path, is_wanted: impl Fn(&Bytes) -> bool) -> Result<PathBuf> {
     let failed = Error::io(format!("replace {}", path.display()));
     let (mut records, mut seen, mut deleted) = (Vec::new(), HashSet::new(), HashSet::new());
-    for record in Journal::open(path)?.salvage()?.records {
+    for record in Journal::open(path)?.salvage()?.records.into_iter().filter(is_wanted) {
         let entry = Entry::of(0, &record)?;
         deleted.extend(entry.deleted_sweep());
         if entry.mortal_sweep().is_none_or(|sweep| !deleted.contains(&sweep))

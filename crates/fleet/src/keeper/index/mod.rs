@@ -1,8 +1,10 @@
-//! What a keeper remembers of each fact in its journal, in about 28 bytes: its id, and which parts of the ledger
+//! What a keeper remembers of each fact in its journal, in about 30 bytes: its id, its subject, and which parts of the ledger
 //! it is in. No step takes time in proportion to the journal, since every round waits for the index.
 //!
 //! A [`Position`] names the facts that count, and so leaves out those that a deletion has absorbed. Two journals
 //! therefore have the same position whether or not either still holds such facts.
+
+mod subjects;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -10,8 +12,9 @@ use std::thread;
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tidelock_ledger::{Body, Cursor, Fact, Hash, Result, Topic};
+use tidelock_ledger::{Body, Cursor, Fact, Hash, Result, Subject, Topic};
 
+use self::subjects::{Keys, Subjects, key_of};
 use crate::wire::{self, Position};
 
 /// To read one fact, so much of the journal may have to be read, or else its whole frame.
@@ -86,6 +89,7 @@ struct Share {
     bytes: u64,
     deletion: Option<Ordinal>,
     is_cleared: bool,
+    subjects: Subjects,
 }
 
 #[derive(Default)]
@@ -107,6 +111,7 @@ pub struct Entry {
     pub id: FactId,
     bytes: u32,
     kind: Kind,
+    keys: Keys,
 }
 
 enum Kind {
@@ -124,11 +129,16 @@ pub struct Extent {
 
 impl Entry {
     pub fn of(id: FactId, fact: &[u8]) -> Result<Self> {
-        let kind = match Fact::sweep_if_routine(fact) {
+        let mut keys = Keys::new();
+        let kind = match Fact::sweep_if_routine(fact, |subject| keys.push(key_of(subject))) {
             Some(sweep) => Kind::Routine(sweep),
-            None => Kind::Other(Fact::decode_checksummed(fact)?.into()),
+            None => {
+                let fact = Fact::decode_checksummed(fact)?;
+                keys.extend(fact.subjects().map(key_of));
+                Kind::Other(fact.into())
+            }
         };
-        Ok(Self { id, bytes: fact.len() as u32, kind })
+        Ok(Self { id, bytes: fact.len() as u32, kind, keys })
     }
 
     /// As [`Fact::mortal_sweep`].
@@ -312,6 +322,14 @@ impl Index {
         View { all: &self.all, ordinals, sums }
     }
 
+    /// Returns all the facts of `sweep` that bear on `subject`, and a few others, or `None` if any fact may.
+    pub fn candidates(&self, sweep: Hash, subject: Subject) -> Option<Vec<Ordinal>> {
+        let Some(Share { subjects, .. }) = self.sweeps.get(&sweep) else { return Some(Vec::new()) };
+        let ordinals = self.view(Part::Topic(Topic::Runs(sweep))).ordinals;
+        (!subjects.has_large_facts)
+            .then(|| subjects.candidates(subject).map(|place| ordinals[place]).collect())
+    }
+
     /// The sweeps of whose runs there is a fact beyond the first `count`.
     pub fn sweeps_changed_since(&self, count: u64) -> impl Iterator<Item = Hash> {
         self.by_last_run.range(count as Ordinal..).map(|(_, sweep)| *sweep)
@@ -361,8 +379,10 @@ impl Index {
 
     fn add_routine(&mut self, sweep: Hash, facts: &[Entry]) {
         let first = self.count() as Ordinal;
+        let subjects = &mut self.sweeps.entry(sweep).or_default().subjects;
         for entry in facts {
             self.all.push(entry.id);
+            subjects.push(&entry.keys);
         }
         self.add_to_share(sweep, facts);
         self.add_to_part(Part::Topic(Topic::Runs(sweep)), first..first + facts.len() as Ordinal);
@@ -372,6 +392,11 @@ impl Index {
         let ordinal = self.all.push(entry.id);
         for part in fact.topics().map(Part::Topic).chain([Part::Outline]) {
             self.add_to_part(part, ordinal..ordinal + 1);
+        }
+        if let Topic::Runs(sweep) = fact.topic() {
+            let subjects = &mut self.sweeps.entry(sweep).or_default().subjects;
+            subjects.push(&entry.keys);
+            subjects.has_large_facts |= matches!(fact.body, Body::Large { .. });
         }
         self.needed_inputs.extend(wire::needed_input(fact).map(|input| (input, fact.sweep)));
         let Some(sweep) = fact.sweep else { return };

@@ -4,6 +4,7 @@
 //! store needs and that are still marked. A submitter commits the fact that names its inputs, and then *holds* them,
 //! which takes away any mark. If the hold comes before a mark, the elected keeper reads that fact. If it comes after,
 //! the file stays, or the submitter learns that it is gone and stores it again. No pause of anybody changes that.
+//! Only then does the submitter commit the layer or the order that needs them, so it may also be killed at any point.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs;

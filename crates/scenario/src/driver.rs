@@ -43,7 +43,7 @@ fn add(document: &Document, path: &Path, mut process: Value) -> Result<Value> {
     let mut hosts = json!(document.hosts);
     hosts[DRIVER] = json!({
         "role": "driver",
-        "network_node_id": node.map(|nodes| nodes.of(None)),
+        "network_node_id": node.and_then(|nodes| nodes.alternatives().next()).map(|nodes| nodes.of(None)),
         "processes": [process],
     });
     let faults = document.faults.iter().map(|written| fault(written, &others));

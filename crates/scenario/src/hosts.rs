@@ -14,6 +14,8 @@ use crate::document::values::Address;
 use crate::document::{self, Defaults, Document, Entries, Located, Process, Role, Words};
 use crate::error::{Mistake, Result};
 use crate::placeholders::Syntax;
+use crate::population::HostDraws;
+use crate::population::map::Map;
 
 const MAX_HOSTS: u64 = 1_000_000;
 const MAX_CPUS: u32 = 1024;
@@ -35,6 +37,9 @@ pub struct HostInstance {
     pub index: Option<u32>,
     /// The NAT that it is behind.
     pub gateway: Option<HostId>,
+    /// The router that its `own_nat` has added, even if it has drawn `none`.
+    pub router: Option<HostId>,
+    pub draws: HostDraws,
 }
 
 impl HostInstance {
@@ -59,6 +64,9 @@ pub struct Hosts {
     named: HashMap<String, Range<u32>>,
     /// How the hosts' texts are read.
     pub syntax: Syntax,
+    /// The seed of the hosts' [draws](Self::draw).
+    pub seed: u64,
+    pub map: Map,
 }
 
 impl Hosts {
@@ -70,7 +78,8 @@ impl Hosts {
             Some(false) => Syntax::Plain,
             _ => Syntax::Arithmetic,
         };
-        let mut hosts = Self { all: Vec::new(), named: HashMap::new(), syntax };
+        let mut hosts =
+            Self { all: Vec::new(), named: HashMap::new(), syntax, seed: 0, map: Map::default() };
         for (entry, (key, written)) in entries {
             check_entry(document, key, written)?;
             hosts.add(entry, key, written.count)?;
@@ -95,6 +104,8 @@ impl Hosts {
             entry,
             index,
             gateway: None,
+            router: None,
+            draws: HostDraws::default(),
         };
         self.claim(key, key, first..first + count.unwrap_or(1))?;
         let Some(count) = count else {
@@ -178,7 +189,9 @@ impl Hosts {
             let mut free =
                 successors(Some(first), |it| Some(next(it)).filter(|&it| Address::is_unicast(it)))
                     .filter(|address| !taken.contains_key(address));
-            let waiting = self.all.iter_mut().filter(|host| host.address.is_unspecified());
+            let others =
+                self.all.iter_mut().filter(|host| host.written(document).router_of.is_none());
+            let waiting = others.filter(|host| host.address.is_unspecified());
             for host in waiting.filter(|host| host.gateway.is_some() == is_behind_nat) {
                 let help = "lower `first_address`, or give `subnet_per_host` a longer prefix";
                 let run_out = || host.key(document).mistake("the addresses have run out", help);
@@ -207,7 +220,7 @@ impl Hosts {
         self.find(name).unwrap_or_default()
     }
 
-    /// The hosts that a list of hosts and groups names, in order of id. No list means all.
+    /// The hosts that a list of hosts, groups, ranges and patterns names, in order of id. No list means all.
     pub fn select(&self, names: Option<&Located<Words>>) -> Result<Vec<HostId>> {
         let Some(names) = names else {
             return Ok((0..self.all.len() as u32).map(HostId).collect());
@@ -217,7 +230,7 @@ impl Hosts {
         }
         let mut ids = Vec::new();
         for name in &names.0 {
-            ids.extend(self.require(name, &names.bytes)?.map(HostId));
+            ids.extend(self.matching(name, &names.bytes)?.into_iter().map(HostId));
         }
         ids.sort_unstable();
         ids.dedup();
@@ -226,7 +239,7 @@ impl Hosts {
 }
 
 /// Skips those that end in 0 or 255, because a host's interface has a /24.
-fn address_after(address: Ipv4Addr) -> Ipv4Addr {
+pub fn address_after(address: Ipv4Addr) -> Ipv4Addr {
     let bits = address.to_bits();
     Ipv4Addr::from_bits(if bits & 255 < 254 { bits + 1 } else { (bits | 255) + 2 })
 }

@@ -25,6 +25,7 @@ mod network;
 mod outlast;
 mod placeholders;
 mod places;
+mod population;
 pub mod reports;
 mod resolve;
 mod sharing;
@@ -61,6 +62,8 @@ use crate::network::Network;
 pub use crate::outlast::stops_at_first_failure;
 pub use crate::placeholders::escape as escape_placeholders;
 pub use crate::places::{Found, Image, Mount, Places, SEARCH_PATH};
+pub use crate::population::HostDraws;
+use crate::population::map::Map;
 pub use crate::resolve::Resolved;
 pub use crate::sharing::Start;
 pub use crate::variant::{DELAYS, DrawnFault, Struck, Variant, to_yaml};
@@ -200,6 +203,18 @@ impl Scenario {
         course: Course,
         read: impl Fn(&Path, &str) -> io::Result<Vec<u8>>,
     ) -> Result<Self, Error> {
+        Self::build_for(None, edition, text, path, course, read)
+    }
+
+    /// With a `seed`, the hosts are drawn from that, for a scenario that has been checked with its own.
+    fn build_for(
+        seed: Option<u64>,
+        edition: Edition,
+        text: String,
+        path: &Path,
+        course: Course,
+        read: impl Fn(&Path, &str) -> io::Result<Vec<u8>>,
+    ) -> Result<Self, Error> {
         let mut side_files = BTreeMap::new();
         let mut check = || -> Result<_> {
             let mut document = Document::parse(&text)?;
@@ -212,14 +227,18 @@ impl Scenario {
                 Ok(bytes)
             };
             document.fill_templates(&mut read_and_keep);
-            let hosts = Hosts::expand(&document)?;
+            document.add_routers();
+            let map = Map::read(&document, &mut read_and_keep)?;
+            let hosts = Hosts::draw(&document, map, seed.unwrap_or(document.general.seed))?;
             let filled = parameters::filled(&text);
             let network = Network::read(&document, &hosts, &filled, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;
             allowances::validate(&document)?;
             lifecycle::versions::validate(&document)?;
-            faults::validate(&document, &hosts)?;
+            if seed.is_none() {
+                faults::validate(&document, &hosts)?;
+            }
             chaos::validate(&document, &hosts)?;
             let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;
             let lifecycles = Lifecycles::read(&document, &hosts)?;
@@ -252,7 +271,8 @@ impl Scenario {
         seed: u64,
         mut look: impl FnMut(&str) -> Found,
     ) -> Result<Resolved, Error> {
-        resolve::resolve(self, seed, &mut look)
+        let drawn = self.for_seed(seed)?;
+        resolve::resolve(drawn.as_ref().unwrap_or(self), seed, &mut look)
             .map_err(|mistake| mistake.in_file(&self.path, &self.text))
     }
 
@@ -354,7 +374,7 @@ impl Scenario {
             .into_iter()
             .chain(self.places.notice.clone())
             .chain(of_nat)
-            .chain(self.hosts.notice_of_distant_nat(&self.document))
+            .chain(self.hosts.notice_of_distant_nat())
             .collect()
     }
 }

@@ -13,7 +13,8 @@ use tidelock_protocol::world::{
 use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::command::{Commands, Environment};
-use crate::document::units::{Bandwidth, Drawn, Quantity, Time};
+use crate::document::distributions::Spread;
+use crate::document::units::{Bandwidth, Quantity, Time};
 use crate::document::{
     self, Fault, FinalState, Located, Process, RECEIVE_BUFFER, SEND_BUFFER, Settings, Signal,
 };
@@ -183,13 +184,12 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    fn start_time(&self, host: &HostInstance, rank: isize, range: Drawn<Time>) -> Instant {
+    fn start_time(&self, host: &HostInstance, rank: isize, range: &Spread<Time>) -> Instant {
         let purpose = format!("start of process {rank}");
         let first = self.draw(host, &purpose, range);
         let fork = self.scenario.fork().filter(|fork| fork.at <= first);
-        let again =
-            |rest: Drawn<Time>| rest.draw(&mut Random::new(self.own_seed, &host.name, &purpose));
-        fork.and_then(|fork| range.rest(fork.at)).map_or(first, again).instant()
+        let own = &mut Random::new(self.own_seed, &host.name, &purpose);
+        fork.and_then(|fork| range.draw_from(fork.at, own)).unwrap_or(first).instant()
     }
 
     fn setting<T>(
@@ -201,7 +201,7 @@ impl<'a> Resolver<'a> {
         document.setting(host.written(document), pick)
     }
 
-    fn draw<T: Quantity>(&self, host: &HostInstance, purpose: &str, range: Drawn<T>) -> T {
+    fn draw<T: Quantity>(&self, host: &HostInstance, purpose: &str, range: &Spread<T>) -> T {
         range.draw(&mut Random::new(self.seed, &host.name, purpose))
     }
 
@@ -214,7 +214,7 @@ impl<'a> Resolver<'a> {
             down_bits_per_second: down.or(node.bandwidth_down).unwrap_or(DEFAULT_BANDWIDTH).0,
         };
 
-        let span = |purpose, range: &Drawn<Time>| self.draw(host, purpose, *range).span();
+        let span = |purpose, range: &Spread<Time>| self.draw(host, purpose, range).span();
         let latency = match self.setting(host, |given| given.latency) {
             Some(range) => span("latency", range),
             None if self.scenario.document.network.is_some() => Span::ZERO,
@@ -224,7 +224,7 @@ impl<'a> Resolver<'a> {
         let loss = self.setting(host, |given| given.loss);
         Conditions {
             jitter: jitter.map_or(Span::ZERO, |range| span("jitter", range)),
-            loss: loss.map_or(Chance::NEVER, |&range| self.draw(host, "loss rate", range).chance()),
+            loss: loss.map_or(Chance::NEVER, |range| self.draw(host, "loss rate", range).chance()),
             ..Conditions::clean(latency, link)
         }
     }
@@ -234,13 +234,13 @@ impl<'a> Resolver<'a> {
         &self,
         host: &HostInstance,
         direction: &str,
-        one_way: fn(Settings<'a>) -> Option<&'a Drawn<Bandwidth>>,
+        one_way: fn(Settings<'a>) -> Option<&'a Spread<Bandwidth>>,
     ) -> Option<Bandwidth> {
         let (purpose, range) = self.setting(host, |given| {
             let both_ways = given.bandwidth.map(|range| ("bandwidth", range));
             one_way(given).map(|range| (direction, range)).or(both_ways)
         })?;
-        Some(self.draw(host, purpose, *range))
+        Some(self.draw(host, purpose, range))
     }
 
     fn plan(&mut self, id: HostId, host: &'a HostInstance) -> Result<HostPlan> {
@@ -250,7 +250,7 @@ impl<'a> Resolver<'a> {
         let written = &host.written(&scenario.document).processes;
         let processes = (0..).zip(homes::ranks(written));
         let processes = processes.map(|(place, rank)| self.process(id, place, rank, &view));
-        let processes = processes.collect::<Result<Vec<_>>>()?;
+        let mut processes = processes.collect::<Result<Vec<_>>>()?;
         view.bind_named(&processes, self.look);
         let versions = self.versions(id, &processes, &mut view)?;
         let mut views = vec![view.clone()];
@@ -258,6 +258,14 @@ impl<'a> Resolver<'a> {
             let mut later = view.clone();
             later.image = image;
             views.push(later);
+        }
+        if let Some(first) =
+            versions.iter().find(|one| Some(&one.name) == host.draws.version.as_ref())
+        {
+            view.image = first.image.clone().unwrap_or(view.image);
+            for program in &first.programs {
+                program.clone().put_in(&mut processes[program.place as usize]);
+            }
         }
         let has_root = scenario.places.root.is_some();
         if self.setting(host, |given| given.ignore_test_commands) != Some(&true)
@@ -286,7 +294,7 @@ impl<'a> Resolver<'a> {
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
             cpu_speed: self
                 .setting(host, |given| given.cpu_speed)
-                .map_or(DEFAULT_CPU_SPEED, |&range| self.draw(host, "CPU speed", range).0),
+                .map_or(DEFAULT_CPU_SPEED, |range| self.draw(host, "CPU speed", range).0),
             uid: Commands { scenario, host }.user().uid,
             groups: Vec::from_iter(
                 self.all_of(host, |given| given.groups).copied().collect::<BTreeSet<_>>(),
@@ -312,7 +320,9 @@ impl<'a> Resolver<'a> {
                 .collect(),
             first_pid: self
                 .setting(host, |given| given.first_pid)
-                .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),
+                .map_or(DEFAULT_FIRST_PID, |range| {
+                    range.draw(&mut Random::new(self.seed, &host.name, "first pid")).0 as u32
+                }),
             ..HostPlan::default()
         })
     }
@@ -423,7 +433,7 @@ impl<'a> Resolver<'a> {
         let start = process
             .start_time
             .as_ref()
-            .map_or(Instant::ZERO, |range| self.start_time(host, rank, range.value));
+            .map_or(Instant::ZERO, |range| self.start_time(host, rank, range));
         let document = &self.scenario.document;
         let signal = process.shutdown_signal.unwrap_or(Signal::TERMINATE).0;
         Ok(ProcessPlan {

@@ -26,6 +26,7 @@ pub mod shell;
 pub mod shrink;
 pub mod sweep;
 pub mod trace;
+mod trace_hosts;
 pub mod verify;
 pub mod with_driver;
 #[cfg(feature = "fleet")]

@@ -86,6 +86,17 @@ enum View {
         #[arg(long)]
         json: bool,
     },
+    /// List what each host drew from the seed: its place, its link, its NAT and its version
+    Hosts {
+        /// A run's folder
+        run: PathBuf,
+        /// Only these hosts; NAME* stands for all that start so
+        #[arg(long = "host", value_name = "NAME", value_delimiter = ',')]
+        hosts: Vec<String>,
+        /// Print a JSON object on each line
+        #[arg(long)]
+        json: bool,
+    },
     /// Print the run's scenario with all that chaos did written out as faults. It gives the same run
     Scenario {
         /// A run's folder
@@ -185,6 +196,10 @@ impl Trace {
             View::Faults { part, json } => {
                 let (run, filter) = part.open()?;
                 write_to(None, |out| show::faults(&run, &filter, style(json), out))
+            }
+            View::Hosts { run, hosts, json } => {
+                let (run, filter) = Part { run, hosts, from: None, to: None }.open()?;
+                super::trace_hosts::show(&run, &filter.hosts, json).map(|()| Exit::Passed)
             }
             View::Scenario { run } => {
                 let run = original::open_to_show(&run)?;

@@ -48,6 +48,7 @@ impl Document {
         let mut layers = self.layers(host);
         host.count.is_some()
             || host.nat.is_some()
+            || host.own_nat.is_some()
             || layers.any(|given| given.latency.is_some() || given.bandwidth.is_some())
     }
 

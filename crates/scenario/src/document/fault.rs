@@ -7,6 +7,7 @@ use std::num::{NonZeroU32, NonZeroU64};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::distributions::Pick;
 use super::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Signed, Size, Time};
 use super::values::Signal;
 use super::{Located, Words};
@@ -127,6 +128,8 @@ fault! {
     /// It happens when a line of output matches this regular expression.
     on_output: Located<String>,
     /// The hosts whose calls or lines set it off. By default each of `hosts` sets off its own.
+    #[serde(default, deserialize_with = "super::words::hosts")]
+    #[schemars(with = "Option<serde_json::Value>")]
     on_hosts: Located<Words>,
     /// Only at this pass of the call site, or this matching line, on each host. At each by default.
     nth: NonZeroU64,
@@ -139,11 +142,15 @@ fault! {
     lasts: Drawn<Time>,
     /// Whether a sweep or a hunt fails if it strikes in no seed. True by default.
     must_strike: bool,
-    /// Hosts or groups. All by default.
+    /// Hosts, groups, ranges such as `peer0..peer9`, patterns such as `peer1*`, or `{ region: asia }`. All by default.
+    #[serde(default, deserialize_with = "super::words::hosts")]
+    #[schemars(with = "Option<serde_json::Value>")]
     hosts: Located<Words>,
-    /// Only this many of the hosts, chosen anew each time.
-    pick: Drawn<Count>,
+    /// Only this many of the hosts, or this share of them, chosen anew each time.
+    pick: Pick,
     /// The other side of a partition, or the other end of the packets. All other hosts by default.
+    #[serde(default, deserialize_with = "super::words::hosts")]
+    #[schemars(with = "Option<serde_json::Value>")]
     peers: Located<Words>,
     // Tests a host that hears but isn't heard. Off because a partition usually cuts both ways. Turn
     // it on to test failure detectors. Gain not measured; no journal entry.
@@ -198,7 +205,8 @@ impl Fault {
     /// The keys that are set, as they are written.
     /// Whether seeds differ in its times, its victims or its values.
     pub(crate) fn is_drawn(&self) -> bool {
-        const WITHOUT_DRAWS: [&str; 4] = ["on_output", "process", "to", "between"];
+        const WITHOUT_DRAWS: [&str; 7] =
+            ["hosts", "peers", "on_hosts", "on_output", "process", "to", "between"];
         let written = serde_json::to_value(self).unwrap_or_default();
         let is_range = |(key, value): (&String, &serde_json::Value)| {
             !WITHOUT_DRAWS.contains(&key.as_str())
@@ -206,6 +214,7 @@ impl Fault {
         };
         self.every.is_some()
             || self.pick.is_some()
+            || self.names_region()
             || written.as_object().into_iter().flatten().any(is_range)
     }
 

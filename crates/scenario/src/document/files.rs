@@ -1,11 +1,13 @@
-//! An entry of a host's `files`, as it is written.
+//! An entry of a host's `files`, and a graph's `file`, as they are written.
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::Located;
 use super::units::Size;
 use super::values::{Mode, Owner};
+use super::{GraphFile, Located};
 
 /// Has one of `bind`, `template`, `text` and `type`.
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -40,4 +42,44 @@ pub enum DirectoryKind {
     Tmpfs,
     /// As `directory`, but a mount, which is on the disk even below a `tmpfs`.
     Volume,
+}
+
+impl GraphFile {
+    /// Reads `file: pings.csv` as `file: { path: pings.csv }`.
+    pub(super) fn or_path<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Self>, D::Error> {
+        let written = Option::<Located<PathOrMapping>>::deserialize(from)?;
+        Ok(written.map(|Located { value, bytes }| match value {
+            PathOrMapping::Path(value) => {
+                Self { path: Located { value, bytes }, compression: None }
+            }
+            PathOrMapping::Mapping(file) => file,
+        }))
+    }
+}
+
+enum PathOrMapping {
+    Path(String),
+    Mapping(GraphFile),
+}
+
+impl<'de> Deserialize<'de> for PathOrMapping {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self::Path(String::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for PathOrMapping {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a path, or a mapping with a `path`")
+    }
+
+    fn visit_str<E>(self, path: &str) -> Result<Self, E> {
+        Ok(Self::Path(path.into()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self, A::Error> {
+        GraphFile::deserialize(MapAccessDeserializer::new(map)).map(Self::Mapping)
+    }
 }

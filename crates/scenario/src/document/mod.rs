@@ -7,6 +7,7 @@ mod chaos;
 pub mod container;
 mod date;
 mod defaults;
+pub mod distributions;
 mod dns;
 mod fault;
 mod files;
@@ -33,6 +34,7 @@ use self::chaos::ChaosSection;
 pub use self::chaos::{Branch, Chaos, Preset};
 pub use self::date::Date;
 pub use self::defaults::Defaults;
+use self::distributions::{Choice, Name, Spread};
 pub use self::dns::{Dns, Forward, Record, RecordKind, While};
 pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
@@ -42,7 +44,7 @@ pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
 use self::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Size, Time};
 use self::values::{Account, Address, Feature, Ignored, LinePart, Nodes, Paths, User};
 pub use self::values::{FinalState, Signal};
-pub use self::words::{Words, command};
+pub use self::words::{REGION, Words, command};
 pub use self::yaml::parse_value;
 
 /// The format as a JSON schema, for editors.
@@ -151,7 +153,8 @@ impl Document {
 
     /// All the settings that apply to a host, its own first.
     pub fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> {
-        let defaults = self.host_option_defaults.iter().map(|options| match host.role {
+        let defaults = self.host_option_defaults.iter().filter(|_| host.router_of.is_none());
+        let defaults = defaults.map(|options| match host.role {
             Some(Role::Driver) => options.settings().for_driver(),
             _ => options.settings(),
         });
@@ -274,6 +277,8 @@ pub struct Graph {
     pub kind: GraphKind,
     /// The graph, in GML.
     pub inline: Option<Located<String>>,
+    #[serde(default, deserialize_with = "GraphFile::or_path")]
+    #[schemars(with = "Option<OrType<GraphFile, String>>")]
     pub file: Option<GraphFile>,
     /// Attributes of the graph that are to have no effect. Any other that isn't obeyed is refused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -287,6 +292,12 @@ pub enum GraphKind {
     /// One node, with 1 ms between any two hosts.
     #[serde(rename = "1_gbit_switch")]
     Switch,
+    /// A built-in map of 26 sites in 7 regions, with measured round trips.
+    #[serde(rename = "world")]
+    World,
+    /// A map from a `file` in CSV, with the round trip in milliseconds between each two places.
+    #[serde(rename = "matrix")]
+    Matrix,
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -333,17 +344,17 @@ macro_rules! with_settings {
 with_settings! {
     settings {
         /// One way, between the host and the network. A value, or a range to draw from.
-        latency: Located<Drawn<Time>>,
+        latency: Located<Spread<Time>>,
         /// Both up and down. A value, or a range to draw from.
-        bandwidth: Drawn<Bandwidth>,
-        bandwidth_up: Drawn<Bandwidth>,
-        bandwidth_down: Drawn<Bandwidth>,
+        bandwidth: Spread<Bandwidth>,
+        bandwidth_up: Spread<Bandwidth>,
+        bandwidth_down: Spread<Bandwidth>,
         // This and `jitter` test a bad link. Off so that a link does only what is written. Set them
         // to exercise retries and reordering. Gain not measured; no journal entry.
         /// The chance that the link loses a packet, in each direction.
-        loss: Drawn<Fraction>,
+        loss: Spread<Fraction>,
         /// Each packet takes up to this much longer on the link.
-        jitter: Drawn<Time>,
+        jitter: Spread<Time>,
         /// What the queue before the downlink drops. `fair` by default.
         queue: Located<OrType<Queue, QueueKind>>,
         /// What TCP uses unless a program chooses. `cubic` by default.
@@ -358,7 +369,7 @@ with_settings! {
         /// How the host's processes are run. `native` by default.
         execution: Execution,
         /// The instructions a second of each CPU, for counted processes. A value, or a range. 8 GHz by default.
-        cpu_speed: Drawn<Frequency>,
+        cpu_speed: Spread<Frequency>,
         /// Who runs the host's processes: `root`, `nobody`, `UID` or `UID:GID`.
         user: User,
         /// The supplementary groups of the host's processes, by number.
@@ -429,8 +440,17 @@ with_settings! {
         pub secondary_ip_addr: Option<Located<Address>>,
         /// The number of the range of memory addresses in which its first process lies. With `count`, the first host's, and the others get other ones.
         pub home: Option<u16>,
-        /// The host's node in the graph. The hosts of a group take turns over a range.
-        pub network_node_id: Option<Located<Nodes>>,
+        /// The host's node in the graph. The hosts of a group take turns over a range, or draw by shares.
+        pub network_node_id: Option<Located<Choice<Nodes>>>,
+        /// Where the host is on the map. A name, or names with their shares: `{ europe: 60%, asia: 40% }`.
+        pub region: Option<Located<Choice<Name>>>,
+        /// Puts the host behind a router of its own, called `nat-HOST`. A type of NAT or `none`, or several with their shares.
+        pub own_nat: Option<Located<Choice<crate::population::OwnNat>>>,
+        /// For an entry that `own_nat` has added, the entry whose routers it stands for.
+        #[serde(skip)]
+        pub router_of: Option<String>,
+        /// Which of its `versions` the host begins with. A name or `original`, or several with their shares.
+        pub version: Option<Located<Choice<Name>>>,
         /// Makes the host a NAT, which runs no processes.
         pub nat: Option<Located<OrType<Nat, NatKind>>>,
         /// The NAT that the host is behind. The hosts of a group take turns over several.
@@ -481,7 +501,7 @@ pub struct Process {
     #[schemars(with = "Option<BTreeMap<String, serde_json::Value>>")]
     pub environment: Entries<String>,
     /// A value, or a range to draw from.
-    pub start_time: Option<Located<Drawn<Time>>>,
+    pub start_time: Option<Located<Spread<Time>>>,
     /// When to send the shutdown signal.
     pub shutdown_time: Option<Located<Time>>,
     /// SIGTERM by default.

@@ -68,14 +68,17 @@ pub trait Quantity: Copy + fmt::Display + FromStr<Err = String> {
     const EXAMPLE: &str;
     /// Whether the base unit is so small that draws may be rounded to thousands of it.
     const IS_FINE: bool = true;
+    /// The largest that can be written.
+    const MAX: i128 = i64::MAX as i128;
     fn number(self) -> i128;
     fn from_number(number: i128) -> Self;
 }
 
 macro_rules! quantity {
-    ($($name:ident: $example:literal),*) => {$(
+    ($($name:ident: $example:literal $(up to $max:expr)?),*) => {$(
         impl Quantity for $name {
             const EXAMPLE: &str = $example;
+            $(const MAX: i128 = $max as i128;)?
 
             fn number(self) -> i128 {
                 self.0.into()
@@ -88,7 +91,7 @@ macro_rules! quantity {
     )*};
 }
 
-quantity!(Time: "250 ms", Bandwidth: "100 Mbit", Frequency: "2 GHz", Fraction: "0.5%", Size: "256 MiB");
+quantity!(Time: "250 ms", Bandwidth: "100 Mbit", Frequency: "2 GHz", Fraction: "0.5%" up to BILLION, Size: "256 MiB");
 
 impl Quantity for Count {
     const EXAMPLE: &str = "3";
@@ -114,6 +117,8 @@ impl Time {
 }
 
 impl Fraction {
+    pub const WHOLE: Self = Self(BILLION);
+
     pub fn chance(self) -> Chance {
         Chance(self.0 as u32)
     }
@@ -345,12 +350,18 @@ impl<T: Quantity> FromStr for Drawn<T> {
     }
 }
 
+impl<T: Quantity> fmt::Display for Drawn<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.low.number() == self.high.number() {
+            return self.low.fmt(f);
+        }
+        write!(f, "{}..{}", self.low, self.high)
+    }
+}
+
 impl<T: Quantity> Serialize for Drawn<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.low.number() == self.high.number() {
-            return serializer.collect_str(&self.low);
-        }
-        serializer.collect_str(&format_args!("{}..{}", self.low, self.high))
+        serializer.collect_str(self)
     }
 }
 

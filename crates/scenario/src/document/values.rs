@@ -51,7 +51,7 @@ macro_rules! scalars {
     )*};
 }
 
-scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "12.0.0.1");
+scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Address: "12.0.0.1");
 scalars!(Date: "2027-03-31", Size: "4 GiB", Mode: "600", Owner: "70:70");
 scalars!(Feature: "io_uring_setup", Account: "sshd", Paths: "/usr/lib/*.py");
 scalars!(LinePart: "KeyError: 'colour'", ProgramName: "worker");
@@ -348,14 +348,16 @@ impl Nodes {
     }
 }
 
-impl Serialize for Nodes {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+impl fmt::Display for Nodes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self.0.start(), self.0.end()) {
-            (first, last) if first == last => first.serialize(serializer),
-            (first, last) => serializer.collect_str(&format_args!("{first}..{last}")),
+            (first, last) if first == last => first.fmt(f),
+            (first, last) => write!(f, "{first}..{last}"),
         }
     }
 }
+
+impl super::distributions::Alternative for Nodes {}
 
 impl FromStr for Nodes {
     type Err = String;

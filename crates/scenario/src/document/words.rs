@@ -10,6 +10,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::Located;
 use crate::placeholders;
 
+/// In a fault's list of hosts, this and a region's name stand for the hosts that are there.
+pub const REGION: &str = "region:";
 const HOLDS_NUL: &str = "this holds a NUL character; remove it";
 
 /// A list of strings, or one string that is split as a shell would split it.
@@ -37,7 +39,7 @@ impl JsonSchema for Words {
 
 impl<'de> Deserialize<'de> for Words {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::read(deserializer, WordsVisitor { is_command: false })
+        Self::read(deserializer, WordsVisitor(Purpose::Any))
     }
 }
 
@@ -49,12 +51,28 @@ pub fn command<'de, D: Deserializer<'de>>(
 
     impl<'de> Deserialize<'de> for Command {
         fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-            Words::read(deserializer, WordsVisitor { is_command: true }).map(Self)
+            Words::read(deserializer, WordsVisitor(Purpose::Command)).map(Self)
         }
     }
 
     let command = Option::<Located<Command>>::deserialize(deserializer)?;
     Ok(command.map(|it| Located { value: it.value.0, bytes: it.bytes }))
+}
+
+/// For a fault's lists of hosts, which may also be `{ region: NAMES }`.
+pub fn hosts<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Located<Words>>, D::Error> {
+    struct HostList(Words);
+
+    impl<'de> Deserialize<'de> for HostList {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            Words::read(deserializer, WordsVisitor(Purpose::Hosts)).map(Self)
+        }
+    }
+
+    let list = Option::<Located<HostList>>::deserialize(deserializer)?;
+    Ok(list.map(|list| Located { value: list.value.0, bytes: list.bytes }))
 }
 
 /// The first sign at which a shell would end a command's words. Quotes, comments and placeholders hide signs.
@@ -70,7 +88,12 @@ fn shell_operator(text: &str) -> Option<char> {
             (None, ';' | '&' | '|' | '<' | '>') if open_braces == 0 => return Some(sign),
             (None, '\'' | '"') => closer = Some(sign),
             (None, '#') if last.is_ascii_whitespace() => closer = Some('\n'),
-            (None, '{') if open_braces > 0 || text[at..].starts_with("{each:") => open_braces += 1,
+            (None, '{')
+                if open_braces > 0
+                    || ["{each:", "{pick:"].iter().any(|list| text[at..].starts_with(list)) =>
+            {
+                open_braces += 1
+            }
             (None, '}') if open_braces > 0 => open_braces -= 1,
             (None | Some('"'), '\\') => _ = signs.next(),
             _ => closer = closer.filter(|it| *it != sign),
@@ -113,9 +136,14 @@ impl Located<Words> {
     }
 }
 
-struct WordsVisitor {
-    is_command: bool,
+#[derive(PartialEq)]
+enum Purpose {
+    Any,
+    Command,
+    Hosts,
 }
+
+struct WordsVisitor(Purpose);
 
 impl<'de> Visitor<'de> for WordsVisitor {
     type Value = Words;
@@ -125,7 +153,7 @@ impl<'de> Visitor<'de> for WordsVisitor {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
-        if let Some(sign) = shell_operator(text).filter(|_| self.is_command) {
+        if let Some(sign) = shell_operator(text).filter(|_| self.0 == Purpose::Command) {
             return Err(E::custom(format_args!(
                 "no shell runs this, so {sign:?} would do nothing; write `[sh, -ec, '...']`, or quote it"
             )));
@@ -152,6 +180,21 @@ impl<'de> Visitor<'de> for WordsVisitor {
 
     fn visit_f64<E>(self, number: f64) -> Result<Self::Value, E> {
         Ok(Words::new(vec![format!("{number:?}")]))
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Selector {
+            region: Words,
+        }
+
+        if self.0 != Purpose::Hosts {
+            return Err(A::Error::invalid_type(de::Unexpected::Map, &self));
+        }
+        let Selector { region } =
+            Selector::deserialize(de::value::MapAccessDeserializer::new(map))?;
+        Ok(Words::new(region.0.iter().map(|name| format!("{REGION}{name}")).collect()))
     }
 
     fn visit_unit<E>(self) -> Result<Self::Value, E> {

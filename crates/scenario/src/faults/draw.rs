@@ -76,6 +76,10 @@ pub fn draw(
     for fault in &document.faults {
         let identity = identity(fault, edition);
         let ordinal = *entries_alike.entry(identity.clone()).and_modify(|it| *it += 1).or_default();
+        let Some(fault) = &hosts.without_regions(document, fault)? else { continue };
+        let candidates = fault
+            .pick
+            .map_or(Ok(0), |_| hosts.select(fault.hosts.as_ref()).map(|all| all.len()))?;
         let own_since = splice.map_or(Time(0), |splice| splice.time_for(document, fault));
         let shared = splice.map(|splice| (splice.fork.seed, Time(0)..own_since));
         for (seed, period) in shared.into_iter().chain([(seed, own_since..Time(u64::MAX))]) {
@@ -92,12 +96,15 @@ pub fn draw(
                     drawn.push(Located { value, bytes: fault.bytes.clone() });
                     continue;
                 }
-                if let Some(count) = fault.pick.map(|pick| pick.draw(victims).0 as usize) {
+                if let Some(count) =
+                    fault.pick.map(|pick| pick.among(candidates).draw(victims).0 as usize)
+                {
                     if count == 0 {
                         continue;
                     }
                     value.hosts = Some(pick(hosts, fault, count, victims)?);
                 }
+                hosts.add_routers_to_sides(&mut value)?;
                 if !cuts_nothing(hosts, &value)? {
                     let values =
                         match value.kind == FaultKind::Partition && value.is_laid_out() && may_heal
@@ -134,6 +141,7 @@ pub fn picks_at_each_pass(fault: &Fault) -> bool {
 /// in which it does. Its `draw` decides the picks, so it has them again when it is written out.
 pub fn by_turns(hosts: &Hosts, fault: &Fault) -> Result<Vec<(u64, Fault)>> {
     let Some(range) = fault.pick else { return Ok(vec![(u64::MAX, fault.clone())]) };
+    let range = range.among(hosts.select(fault.hosts.as_ref())?.len());
     let random = &mut Random::new(fault.draw.map_or(0, |draw| draw.low.0), "", "victims");
     let mut turns = Vec::new();
     for turn in 0..u64::BITS {
@@ -247,6 +255,5 @@ fn pick(hosts: &Hosts, fault: &Fault, count: usize, random: &mut Random) -> Resu
     let mut next = || candidates.swap_remove(random.below(candidates.len() as u64) as usize);
     let mut chosen: Vec<_> = (0..count).map(|_| next()).collect();
     chosen.sort_unstable();
-    let names = chosen.iter().map(|host| hosts.all[host.index()].name.clone());
-    Ok(Located { value: Words::new(names.collect()), bytes: 0..0 })
+    Ok(hosts.names_of(&chosen))
 }

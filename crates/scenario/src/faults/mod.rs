@@ -105,6 +105,7 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
                 "with `faults_after`, a fault of the network can't outlast the quiet period";
             return Err(fault.mistake(message, "give it a `for`, or remove `quiet_period`"));
         }
+        let Some(fault) = &hosts.without_regions(document, fault)? else { return Ok(()) };
         targets::check(document, hosts, fault)?;
         check_targets(document, hosts, fault)
     })
@@ -173,14 +174,15 @@ pub fn is_too_late(document: &Document, fault: &Fault, origin: Instant) -> bool 
 fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Result<()> {
     let targets = hosts.select(fault.hosts.as_ref())?;
     hosts.select(fault.peers.as_ref())?;
-    if fault.pick.is_some_and(|pick| pick.high.0 == 0) {
+    let pick = fault.pick.map(|pick| pick.among(targets.len()));
+    if pick.is_some_and(|pick| pick.high.0 == 0) {
         return Err(fault.mistake("this picks no host", "pick at least 1"));
     }
-    if fault.pick.is_some_and(|pick| pick.high.0 as usize > targets.len()) {
+    if pick.is_some_and(|pick| pick.high.0 as usize > targets.len()) {
         let help = format!("pick at most {}", targets.len());
         return Err(fault.mistake("there aren't that many hosts to pick from", help));
     }
-    let takes_all = fault.pick.is_none_or(|pick| pick.low.0 as usize == targets.len());
+    let takes_all = pick.is_none_or(|pick| pick.low.0 as usize == targets.len());
     if takes_all && cuts_nothing(hosts, fault)? {
         let help =
             "name other hosts in `peers`, or cut some of these off from the rest with `pick`";

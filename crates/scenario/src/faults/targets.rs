@@ -122,7 +122,9 @@ pub fn spare_addresses(
 ) -> Result<BTreeMap<HostId, Vec<Ipv4Addr>>> {
     let mut movers = BTreeSet::new();
     for fault in document.faults.iter().filter(|fault| fault.new_address == Some(true)) {
-        movers.extend(hosts.select(fault.hosts.as_ref())?);
+        if let Some(fault) = hosts.without_regions(document, fault)? {
+            movers.extend(hosts.select(fault.hosts.as_ref())?);
+        }
     }
     if document.has_orders() {
         movers.extend(hosts.select(None)?);

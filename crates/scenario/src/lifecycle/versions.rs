@@ -11,7 +11,7 @@ use crate::faults::{file_name, matching, usual_grace};
 use crate::hosts::Hosts;
 
 /// The version that undoes all others.
-const ORIGINAL: &str = "original";
+pub const ORIGINAL: &str = "original";
 
 impl Host {
     pub fn versions(&self) -> impl Iterator<Item = &(Located<String>, Version)> + Clone {

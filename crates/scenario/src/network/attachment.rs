@@ -42,7 +42,11 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
             },
             gateway: host.gateway,
             follows_pods,
-            nat: entry.nat.as_ref().map(nat).transpose()?,
+            nat: entry
+                .nat
+                .as_ref()
+                .map(|given| nat(given, host.draws.own_nat.and_then(|own| own.0)))
+                .transpose()?,
             queue: document.setting(entry, |given| given.queue).map_or(Ok(Qdisc::Fair), qdisc)?,
             congestion_control: match document.setting(entry, |given| given.congestion_control) {
                 Some(written::CongestionControl::Reno) => CongestionControl::Reno,
@@ -53,10 +57,14 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
     plans.collect()
 }
 
-fn nat(given: &Located<written::OrType<written::Nat, NatKind>>) -> Result<NatPlan> {
+/// A host's own router is of the kind that the host has `drawn`.
+fn nat(
+    given: &Located<written::OrType<written::Nat, NatKind>>,
+    drawn: Option<NatKind>,
+) -> Result<NatPlan> {
     use Dependence::*;
     let nat = &given.0;
-    let (mapping, filtering, ports) = match nat.kind {
+    let (mapping, filtering, ports) = match drawn.unwrap_or(nat.kind) {
         NatKind::FullCone => (EndpointIndependent, EndpointIndependent, Ports::Preserve),
         NatKind::RestrictedCone => (EndpointIndependent, AddressDependent, Ports::Preserve),
         NatKind::PortRestrictedCone => {

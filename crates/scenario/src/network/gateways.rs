@@ -45,13 +45,9 @@ impl Hosts {
         successors(Some(host), |id| self.all[id.index()].gateway).skip(1)
     }
 
-    /// Returns the host whose `network_node_id` goes for `host`: itself, or else the nearest NAT that has one.
-    pub(crate) fn placed_with<'a>(
-        &'a self,
-        document: &Document,
-        mut host: &'a HostInstance,
-    ) -> &'a HostInstance {
-        while let (None, Some(nat)) = (&host.written(document).network_node_id, host.gateway) {
+    /// Returns the host whose node goes for `host`: itself, or else the nearest NAT that has one.
+    pub(crate) fn placed_with<'a>(&'a self, mut host: &'a HostInstance) -> &'a HostInstance {
+        while let (None, Some(nat)) = (host.draws.node, host.gateway) {
             host = &self.all[nat.index()];
         }
         host
@@ -59,11 +55,8 @@ impl Hosts {
 
     /// Names the first host that the scenario puts on another node than its NAT. A carrier's NAT may
     /// be far away, but a home's is only by mistake.
-    pub(crate) fn notice_of_distant_nat(&self, document: &Document) -> Option<String> {
-        let node = |host| {
-            let placed = self.placed_with(document, host);
-            Some(placed.written(document).network_node_id.as_ref()?.of(placed.index))
-        };
+    pub(crate) fn notice_of_distant_nat(&self) -> Option<String> {
+        let node = |host| self.placed_with(host).draws.node;
         self.all.iter().find_map(|host| {
             let nat = &self.all[host.gateway?.index()];
             let (own_node, nat_node) = (node(host)?, node(nat)?);
@@ -86,7 +79,10 @@ impl Hosts {
         let peers = fault.peers.as_ref().filter(|_| fault.is_laid_out() || holds_all_sent)?;
         let sides = [fault.hosts.as_ref(), Some(peers)];
         let sides = sides.map(|names| self.select(names).unwrap_or_default());
-        let gateway = |id: &HostId| self.all[id.index()].gateway;
+        // A partition takes a host's own router with it.
+        let outside =
+            |id: HostId| if fault.kind == FaultKind::Partition { self.outside_of(id) } else { id };
+        let gateway = |id: &HostId| self.all[outside(*id).index()].gateway;
         let [first, second] =
             sides.each_ref().map(|it| BTreeSet::from_iter(it.iter().map(gateway)));
         let is_named = |nat| sides.iter().any(|side| side.binary_search(nat).is_ok());

@@ -48,9 +48,18 @@ impl Network {
         let Some(section) = &document.network else {
             return Self::without_graph(document, hosts, plans);
         };
-        let graph = read_graph(&section.graph, text, read)?;
-        let places =
-            hosts.all.iter().map(|host| place(document, &graph, hosts.placed_with(document, host)));
+        let graph = match hosts.map.gml.as_str() {
+            "" => read_graph(&section.graph, text, read)?,
+            of_map => gml::parse(of_map, &[])?,
+        };
+        for nodes in document.hosts.0.iter().filter_map(|(_, host)| host.network_node_id.as_ref()) {
+            for first in
+                nodes.alternatives().filter(|_| nodes.only().is_none()).map(|range| range.of(None))
+            {
+                place_of_node(&graph, first, nodes.bytes.clone())?;
+            }
+        }
+        let places = hosts.all.iter().map(|host| place(document, &graph, hosts.placed_with(host)));
         let places: Vec<u32> = places.collect::<Result<_>>()?;
         let mut population = BTreeMap::<u32, usize>::new();
         places.iter().for_each(|&place| *population.entry(place).or_default() += 1);
@@ -69,7 +78,7 @@ impl Network {
     fn without_graph(document: &Document, hosts: &Hosts, plans: Vec<NetworkPlan>) -> Result<Self> {
         let mut placed =
             document.hosts.0.iter().filter_map(|(_, host)| host.network_node_id.as_ref());
-        if let Some(node) = placed.find(|node| node.0 != (0..=0)) {
+        if let Some(node) = placed.find(|node| node.only().is_none_or(|only| only.0 != (0..=0))) {
             return Err(node.mistake("there is no graph", "add `network.graph`, or remove this"));
         }
         let node_of_host = vec![0; hosts.all.len()];
@@ -90,17 +99,22 @@ impl Network {
 
 /// The place in the graph of the host's node.
 fn place(document: &Document, graph: &Graph, host: &HostInstance) -> Result<u32> {
-    let Some(given) = &host.written(document).network_node_id else {
+    let Some(id) = host.draws.node else {
         let problem = format!("{} is on no node of the graph", host.name);
         return match graph.nodes.len() {
             1 => Ok(0),
             _ => Err(host.key(document).mistake(problem, "give it a `network_node_id`")),
         };
     };
-    let id = given.of(host.index);
+    let given = host.written(document).network_node_id.as_ref();
+    place_of_node(graph, id, given.map_or(&host.key(document).bytes, |nodes| &nodes.bytes).clone())
+}
+
+/// The node's `id` was written at `bytes`.
+fn place_of_node(graph: &Graph, id: u32, bytes: Range<usize>) -> Result<u32> {
     graph.places.get(&id).copied().ok_or_else(|| {
         let ids: Vec<String> = graph.nodes.iter().map(|node| node.id.to_string()).collect();
-        Mistake::unknown(given.bytes.clone(), "node", &id.to_string(), ids.iter().map(|id| &**id))
+        Mistake::unknown(bytes, "node", &id.to_string(), ids.iter().map(|id| &**id))
     })
 }
 
@@ -113,7 +127,8 @@ fn matrix(
         let help = format!("use at most {MAX_NODES_IN_USE}, or give hosts a `latency` instead");
         return Err(section.graph.mistake("too many nodes have hosts", help));
     }
-    let shortest = section.use_shortest_path.unwrap_or(true);
+    let is_measured = matches!(section.graph.kind, GraphKind::World | GraphKind::Matrix);
+    let shortest = section.use_shortest_path.unwrap_or(!is_measured);
     let mut matrix = Vec::with_capacity(population.len().pow(2));
     for (&source, &hosts) in population {
         let ways = routes::ways_from(graph, source, shortest);
@@ -146,9 +161,12 @@ fn read_graph(
             })
         }
         (GraphKind::Gml, None, Some(file)) => {
-            let gml = read_file(file, read).map_err(|error| {
-                let help = "give its path from the scenario, and `compression: xz` if it is packed";
-                file.path.mistake(format!("can't read `{}`: {error}", file.path.value), help)
+            let gml = String::from_utf8(read_file(file, read)?).map_err(|_| {
+                let help = "add `compression: xz` if it is packed";
+                file.path.mistake(
+                    format!("can't read `{}`: it is no text in UTF-8", file.path.value),
+                    help,
+                )
             })?;
             let path = Path::new(file.path.as_str());
             gml::parse(&gml, &graph.ignore)
@@ -161,13 +179,19 @@ fn read_graph(
     }
 }
 
-fn read_file(file: &GraphFile, read: &mut ReadSideFile<'_>) -> std::io::Result<String> {
-    let bytes = read(&file.path)?;
-    let reader: Box<dyn Read> = match file.compression {
-        Some(Compression::Xz) => Box::new(lzma_rust2::XzReader::new(&bytes[..], true)),
-        None => Box::new(&bytes[..]),
+pub fn read_file(file: &GraphFile, read: &mut ReadSideFile<'_>) -> Result<Vec<u8>> {
+    let unpack = |bytes: Vec<u8>| {
+        let Some(Compression::Xz) = file.compression else { return Ok(bytes) };
+        let mut unpacked = Vec::new();
+        lzma_rust2::XzReader::new(&bytes[..], true)
+            .take(MAX_GRAPH_BYTES)
+            .read_to_end(&mut unpacked)?;
+        Ok(unpacked)
     };
-    std::io::read_to_string(reader.take(MAX_GRAPH_BYTES))
+    read(&file.path).and_then(unpack).map_err(|error| {
+        let help = "give its path from the scenario, and `compression: xz` if it is packed";
+        file.path.mistake(format!("can't read `{}`: {error}", file.path.value), help)
+    })
 }
 
 /// Where some bytes of an inline graph are in the scenario. YAML has taken the indentation off a

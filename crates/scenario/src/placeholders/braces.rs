@@ -38,9 +38,10 @@ pub fn word_length(text: &str) -> usize {
     text.bytes().take_while(|&byte| is_in_word(byte)).count()
 }
 
-/// Whether `text` begins as `each:GROUP:` or `others:GROUP:` does.
+/// Whether `text` begins as `each:GROUP:`, `others:GROUP:` or `pick:GROUP:` does.
 fn begins_list(text: &str) -> bool {
-    let rest = text.strip_prefix("each:").or(text.strip_prefix("others:")).unwrap_or_default();
+    let rest = ["each:", "others:", "pick:"].iter().find_map(|word| text.strip_prefix(word));
+    let rest = rest.unwrap_or_default();
     let is_in_name = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-.{}".contains(byte);
     let length = rest.bytes().take_while(is_in_name).count();
     length > 0 && rest[length..].starts_with(':')
@@ -116,8 +117,16 @@ fn escape_in(syntax: Syntax, text: &str) -> String {
 
 /// Whether `text` may have a placeholder whose value depends on other hosts.
 pub fn may_refer_to_others(text: &str) -> bool {
-    let starts =
-        ["{count", "{address:", "{address6:", "{addresses:", "{names:", "{each:", "{others:"];
+    let starts = [
+        "{count",
+        "{address:",
+        "{address6:",
+        "{addresses:",
+        "{names:",
+        "{each:",
+        "{others:",
+        "{pick:",
+    ];
     starts.iter().any(|start| text.contains(start))
         || with_spaces(text).any(|(_, inside)| inside.contains("count"))
 }

@@ -10,12 +10,15 @@ mod braces;
 use std::net::Ipv6Addr;
 use std::ops::Range;
 
+use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{CURRENT_ADDRESSES, IPV6_PREFIX};
 
 use self::braces::{Candidate, next_candidate, word_length};
 pub use self::braces::{Syntax, escape, may_refer_to_others, split_words};
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
+use crate::lifecycle::versions::ORIGINAL;
+use crate::population::map::region_of;
 
 pub const KNOWN: [&str; 17] = [
     "index",
@@ -158,16 +161,38 @@ impl<'a> Filler<'a> {
                     return Err(self.mistake(format!("`{name}` is a group"), help));
                 }
             },
+            ("seed", None) if rest.is_empty() => self.hosts.seed.to_string(),
+            ("version", None) if rest.is_empty() => {
+                self.host.draws.version.as_deref().unwrap_or(ORIGINAL).into()
+            }
+            ("region", None) if rest.is_empty() => match &self.host.draws.place {
+                Some(place) => region_of(place).into(),
+                None => {
+                    return Err(self.mistake(
+                        "there is no map with regions",
+                        "add `network: { graph: { type: world } }`",
+                    ));
+                }
+            },
+            ("pick", Some(arguments))
+                if let [group, count, separator, item] =
+                    Vec::from_iter(arguments.splitn(4, ':'))[..] =>
+            {
+                self.list(self.picks(group, count)?, separator, item)?
+            }
             ("count", None) if rest.is_empty() => {
                 self.members(self.host.group())?.len().to_string()
             }
             ("count", Some(group)) => self.members(group)?.len().to_string(),
-            ("names", Some(group)) => self.list(group, ",", "{name}", false)?,
-            ("addresses", Some(group)) => self.list(group, ",", "{address}", false)?,
+            ("names", Some(group)) => self.list(self.members(group)?, ",", "{name}")?,
+            ("addresses", Some(group)) => self.list(self.members(group)?, ",", "{address}")?,
             ("each" | "others", Some(arguments)) => {
                 match Vec::from_iter(arguments.splitn(3, ':'))[..] {
                     [group, separator, item] => {
-                        self.list(group, separator, item, word == "others")?
+                        let is_listed = |member: &&HostInstance| {
+                            word == "each" || member.name != self.host.name
+                        };
+                        self.list(self.members(group)?.iter().filter(is_listed), separator, item)?
                     }
                     _ => return Err(self.unknown(inside, word)),
                 }
@@ -205,6 +230,7 @@ impl<'a> Filler<'a> {
         let nearest = match word {
             "names" | "addresses" => format!("write `{{{word}:GROUP}}`"),
             "each" | "others" => format!("write `{{{word}:GROUP:SEPARATOR:TEXT}}`"),
+            "pick" => "write `{pick:GROUP:COUNT:SEPARATOR:TEXT}`".into(),
             _ => suggest(word, KNOWN),
         };
         let help = format!("{nearest}\nto keep it as it is, double the braces: `{{{{{inside}}}}}`");
@@ -224,16 +250,35 @@ impl<'a> Filler<'a> {
         Ok(&self.hosts.all[ids.start as usize..ids.end as usize])
     }
 
-    fn list(&self, group: &str, separator: &str, item: &str, skips_own: bool) -> Result<String> {
+    /// Returns `count` other members of `group`, or all if there are fewer. They are the same wherever the host
+    /// asks, and a higher count only adds to them.
+    fn picks(&self, group: &str, count: &str) -> Result<Vec<&'a HostInstance>> {
+        let (members, count) = (self.members(group)?, self.deeper(self.host)?.fill(count)?);
+        let help = "write `{pick:GROUP:COUNT:SEPARATOR:TEXT}`";
+        let count: usize =
+            count.parse().map_err(|_| self.mistake(format!("`{count}` is no count"), help))?;
+        let mut others =
+            Vec::from_iter(members.iter().filter(|member| member.name != self.host.name));
+        let purpose = format!("picks from {}", members.first().map_or("", HostInstance::group));
+        let random = &mut Random::new(self.hosts.seed, &self.host.name, &purpose);
+        let count = count.min(others.len());
+        Ok((0..count)
+            .map(|_| others.swap_remove(random.below(others.len() as u64) as usize))
+            .collect())
+    }
+
+    fn list(
+        &self,
+        members: impl IntoIterator<Item = &'a HostInstance>,
+        separator: &str,
+        item: &str,
+    ) -> Result<String> {
         let (separator, item) = match separator {
             WORDS => (WORD_BREAK.to_string(), item.replace(' ', &WORD_BREAK.to_string())),
             _ => (separator.replace("\\n", "\n"), item.to_owned()),
         };
-        let members = self.members(group)?.iter();
         let mut list = String::new();
-        for (place, member) in
-            members.filter(|it| !skips_own || it.name != self.host.name).enumerate()
-        {
+        for (place, member) in members.into_iter().enumerate() {
             list.extend([
                 if place > 0 { &separator } else { "" },
                 &self.deeper(member)?.fill(&item)?,

@@ -80,7 +80,8 @@ impl DrawnFault {
 impl<'a> Variant<'a> {
     /// With nothing left out, it gives the same run as `scenario` does with `seed`.
     pub fn whole(scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
-        let drawn = scenario
+        let for_seed = scenario.for_seed(seed)?;
+        let drawn = (for_seed.as_ref().unwrap_or(scenario))
             .draw_faults(seed)
             .map_err(|mistake| mistake.in_file(&scenario.path, &scenario.text))?;
         let document = &scenario.document;
@@ -108,7 +109,7 @@ impl<'a> Variant<'a> {
             calm_from: document.general.calm_from.map(Time::instant),
             stops_at_first_failure: document.general.stops_at_first_failure(),
             follows_counts: false,
-            refers_to_others: spell::refers_to_others(scenario),
+            refers_to_others: scenario.any_text(crate::placeholders::may_refer_to_others),
             part_reaches: None,
         })
     }
@@ -159,6 +160,14 @@ impl<'a> Variant<'a> {
 
     /// The scenario file. It need not be valid: a process may be due to start after the end.
     pub fn text(&self) -> String {
+        // A seed whose hosts can't be drawn fails in the same way when the text is run.
+        let for_seed = self.scenario.for_seed(self.seed).unwrap_or_default();
+        let scenario = for_seed.as_ref().unwrap_or(self.scenario);
+        let hosts = scenario.hosts.with_routers(&scenario.document, &self.hosts);
+        Variant { scenario, hosts, ..self.clone() }.text_of_drawn_hosts()
+    }
+
+    fn text_of_drawn_hosts(&self) -> String {
         let document = &self.scenario.document;
         let mut general = json!(document.general);
         general["seed"] = json!(self.seed);
@@ -237,6 +246,7 @@ impl<'a> Variant<'a> {
         let has_target = fault.kind != FaultKind::Partition
             || fault.is_set_off_by_victim()
             || fault.pick.is_some()
+            || fault.names_region()
             || faults::other_side(&self.scenario.hosts, fault).ok()?.iter().any(is_kept);
         let written = (fault.start() < self.stop_time && has_target).then(|| json!(fault))?;
         let written = self.with_hosts(written, "hosts", fault.hosts.as_ref())?;
@@ -276,8 +286,17 @@ impl<'a> Variant<'a> {
         }))
     }
 
-    /// The names that now stand for what is left of a host or a group.
+    /// The names that now stand for what is left of a host, a group, a range or a pattern.
     fn left_of<'b>(&'b self, name: &'b str) -> Vec<&'b str> {
+        if name.starts_with(crate::document::REGION) {
+            return vec![name];
+        }
+        if self.scenario.hosts.find(name).is_none() {
+            let ids = self.scenario.hosts.matching(name, &(0..0)).unwrap_or_default();
+            let kept =
+                ids.into_iter().map(HostId).filter(|id| self.hosts.binary_search(id).is_ok());
+            return kept.map(|id| self.host(id).name.as_str()).collect();
+        }
         let (grouped, single) = self.split(self.scenario.hosts.named(name));
         let group = (grouped > 0).then_some(name);
         group.into_iter().chain(single.iter().map(|&id| self.host(id).name.as_str())).collect()
@@ -299,7 +318,8 @@ impl<'a> Variant<'a> {
 
     fn host_entries(&self) -> Map<String, Value> {
         let mut entries = Map::new();
-        for (key, written) in &self.scenario.document.hosts.0 {
+        let all = self.scenario.document.hosts.0.iter();
+        for (key, written) in all.filter(|(_, written)| written.router_of.is_none()) {
             let ids = self.scenario.hosts.named(key);
             let (grouped, single) = self.split(ids.clone());
             if ids.is_empty() {
@@ -325,7 +345,8 @@ impl<'a> Variant<'a> {
         // Outside their group, hosts are in the order of their names: `db10` comes before `db2`.
         let has_moved_up = self.hosts.get(id.index()) != Some(&id) || self.spells_all_out();
         if has_moved_up {
-            entry["ip_addr"] = json!(host.address.to_string());
+            entry["ip_addr"] =
+                json!(self.host(self.scenario.hosts.outside_of(id)).address.to_string());
         }
         if has_moved_up || self.hosts.len() < self.scenario.host_count() {
             entry["home"] = json!(own_home(self.scenario, id).map(|home| home.index()));
@@ -352,7 +373,8 @@ impl<'a> Variant<'a> {
     /// The NATs over which some hosts at the start of a group take turns, or that of one host. If one
     /// of them is left out, the file is not valid.
     fn behind(&self, ids: std::ops::Range<u32>) -> Value {
-        let nats: BTreeSet<HostId> = ids.filter_map(|id| self.host(HostId(id)).gateway).collect();
+        let outside = ids.map(|id| self.scenario.hosts.outside_of(HostId(id)));
+        let nats: BTreeSet<HostId> = outside.filter_map(|id| self.host(id).gateway).collect();
         Value::from_iter(nats.into_iter().map(|nat| self.host(nat).name.as_str()))
     }
 }

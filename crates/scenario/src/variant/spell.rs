@@ -8,19 +8,10 @@ use tidelock_protocol::HostId;
 
 use super::Variant;
 use crate::command::{Commands, Environment};
-use crate::document::{Host, HostOptions, Role, parameters};
+use crate::document::{Host, HostOptions, Role};
 use crate::error::Result;
-use crate::placeholders::{Filler, may_refer_to_others};
+use crate::placeholders::Filler;
 use crate::{Scenario, dns, files};
-
-pub fn refers_to_others(scenario: &Scenario) -> bool {
-    let mut texts = files::all_written(&scenario.document).filter_map(|(_, file)| {
-        let template = file.template.as_ref().map(|name| &scenario.side_files[&name.value][..]);
-        template.or(file.text.as_ref().map(|text| text.as_bytes())).map(String::from_utf8_lossy)
-    });
-    may_refer_to_others(&parameters::filled(&scenario.text))
-        || texts.any(|text| may_refer_to_others(&text))
-}
 
 impl Variant<'_> {
     /// A scaled scenario is a new one, whose lists and counts are meant to follow.
@@ -94,7 +85,7 @@ impl Variant<'_> {
         let mut entry = self.entry(id, 1);
         entry["count"] = Value::Null;
         entry["behind"] = self.behind(id.0..id.0 + 1);
-        entry["network_node_id"] = json!(nodes.map(|nodes| nodes.of(host.index)));
+        entry["network_node_id"] = json!(nodes.and(host.draws.node));
         let commands = Commands { scenario: self.scenario, host };
         let _mistake =
             spell_settings(commands, &mut entry).and(spell_processes(commands, &mut entry));

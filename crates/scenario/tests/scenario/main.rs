@@ -9,6 +9,7 @@ mod mistakes;
 mod parameters;
 mod placeholders;
 mod places;
+mod population;
 mod robustness;
 mod round_trip;
 mod variants;

@@ -2,15 +2,19 @@
 """Do a fleet's finished seeds grow in proportion to its workers, while machines die?
 
     scale.py local 100 1000                     both sizes as processes on this machine, as root
-    scale.py measure PLAN SCENARIO --out 100.json --workers 100 --faults ./strike.sh     a fleet that runs
+    scale.py count PLAN STORE --between 1799000000 1799000300 --living 90 --dead dead.txt > 100.json
+    scale.py read-back PLAN STORE --share 7 100         on each of 100 machines, with its own number from 0
     scale.py compare 100.json 1000.json
 
-`measure` submits a sweep, or a hunt with --hunt, and lets it warm up. It then counts for --seconds. A third of the way
-through, it runs the --faults command, which must kill the elected keeper (its name is in $ELECTED), a shelf, and
-a tenth of the workers. In the end it reads every stored byte back, and makes a sample of the runs again here.
+`local` submits a sweep, or a hunt with --hunt, and lets it warm up. It then counts for --seconds. A third of the way
+through, it kills the elected keeper, a shelf and a tenth of the workers. In the end it reads every stored byte back,
+and makes a sample of the runs again.
 
-A run counts by the share of its time that lies within those seconds, so waves of results don't matter. The workers'
-clocks must agree with this machine's. `compare` exits with 0 if each living worker of the larger fleet makes at least
+On real machines, do the same with their own tools. `count` then counts the runs of the workers that lived, between two
+Unix times. One machine can't read all that a thousand have stored, so each fetches and verifies a share.
+
+A run counts by the share of its time that lies within those seconds, so waves of results don't matter. The machines'
+clocks must agree. `compare` exits with 0 if each living worker of the larger fleet makes at least
 90% of what one of the smaller does.
 """
 
@@ -38,15 +42,13 @@ PR_SET_THP_DISABLE = 41
 
 @dataclass
 class Measurement:
-    command: str
-    workers: int
+    living_workers: int
     seeds_an_hour: float
-    for_each_living_worker: float
-    # From the end of the submitter's own run until 95% of the workers have begun one. None if they never have.
+    # The share of their time that went into runs which became results. It doesn't depend on the machines' speed.
+    busy: float
+    # From the end of the submitter's own run until 95% of them have begun one. None if they never have.
     all_busy_after_s: float | None
     run_s: float
-    elections: int
-    runs_compared: int
 
 
 @dataclass
@@ -82,7 +84,7 @@ def wait_for(what: str, condition: Callable[[], object], seconds: float = 600) -
         time.sleep(1)
 
 
-def measure(fleet: Fleet, scenario: str, workers: int, options: Any, strike: Callable[[str], object]) -> Measurement:
+def measure(fleet: Fleet, scenario: str, workers: int, options: Any, strike: Callable[[str], set[str]]) -> Measurement:
     wait_for(f"{workers} workers", lambda: fleet.workers() >= workers)
     command, elections = "hunt" if options.hunt else "sweep", fleet.elections()
     store = f"scale-{command}-{workers}-{int(time.time())}"
@@ -94,8 +96,8 @@ def measure(fleet: Fleet, scenario: str, workers: int, options: Any, strike: Cal
             time.sleep(options.warm_up)
             began = time.time()
             time.sleep(options.seconds / 3)
-            elected, struck = fleet.elected(), time.time()
-            strike(elected)
+            elected = fleet.elected()
+            dead = strike(elected)
             time.sleep(max(0, began + options.seconds - time.time()))
             ended = time.time()
             # The runs that are under way count in part, once they have finished.
@@ -111,24 +113,37 @@ def measure(fleet: Fleet, scenario: str, workers: int, options: Any, strike: Cal
     fleet.ask("verify", store, "--fleet", fleet.plan)
     sample = random.sample(rows, min(options.sample, len(rows)))
     compare_with_plain_runs(fleet, scenario, sample, options.hunt)
+    print(f"{elected_since} elections, and {len(sample)} runs compared")
+    return count(rows, began, ended, workers - len(dead), dead)
 
+
+def count(rows: list[Any], began: float, ended: float, living: int, dead: set[str]) -> Measurement:
+    first_end = min(row["finished_ms"] for row in rows) / 1000
+    rows = [row for row in rows if row["worker"].split("/")[0] not in dead]
     spans = [(row["started_ms"] / 1000, row["finished_ms"] / 1000) for row in rows]
-    runs = sum(max(0, min(end, ended) - max(start, began)) / max(end - start, 0.001) for start, end in spans)
-    worker_s = workers * ((ended - began) - DYING_SHARE * (ended - struck))
+    within = [max(0, min(end, ended) - max(start, began)) for start, end in spans]
+    runs = sum(part / max(end - start, 0.001) for part, (start, end) in zip(within, spans, strict=True))
     first_starts: dict[str, float] = {}
     for row in sorted(rows, key=lambda row: row["started_ms"]):
         first_starts.setdefault(row["worker"], row["started_ms"] / 1000)
-    starts, most = sorted(first_starts.values())[1:], int(0.95 * workers)
+    starts, most = sorted(first_starts.values())[1:], int(0.95 * living)
     return Measurement(
-        command=command,
-        workers=workers,
+        living_workers=living,
         seeds_an_hour=round(3600 * runs / (ended - began)),
-        for_each_living_worker=round(3600 * runs / worker_s, 1),
-        all_busy_after_s=round(starts[most] - min(end for _, end in spans), 1) if most < len(starts) else None,
+        busy=round(sum(within) / (living * (ended - began)), 3),
+        all_busy_after_s=round(starts[most] - first_end, 1) if most < len(starts) else None,
         run_s=round(sum(end - start for start, end in spans) / len(spans), 1),
-        elections=elected_since,
-        runs_compared=len(sample),
     )
+
+
+def read_back(fleet: Fleet, store: str, share: int, shares: int) -> None:
+    rows = [row for row in fleet.finished(store) if row["seed"] % shares == share]
+    for row in rows:
+        with tempfile.TemporaryDirectory() as folder:
+            fleet.ask("fetch", store, "--fleet", fleet.plan, "--seed", str(row["seed"]), "--out", f"{folder}/run")
+            if f"verified: digest {row['digest']}" not in fleet.ask("verify", f"{folder}/run"):
+                sys.exit(f"seed {row['seed']} was stored with another digest than its result's")
+    print(f"{len(rows)} runs verified")
 
 
 def compare_with_plain_runs(fleet: Fleet, scenario: str, rows: list[Any], has_chaos: bool) -> None:
@@ -144,8 +159,8 @@ def compare_with_plain_runs(fleet: Fleet, scenario: str, rows: list[Any], has_ch
 
 
 def compare(small: Measurement, large: Measurement) -> int:
-    share = large.for_each_living_worker / small.for_each_living_worker
-    print(f"from {small.workers} to {large.workers} workers, a {large.command} grows at {share:.0%} of proportion")
+    share = (large.seeds_an_hour / large.living_workers) / (small.seeds_an_hour / small.living_workers)
+    print(f"from {small.living_workers} to {large.living_workers} living workers: {share:.0%} of proportion")
     return 0 if share >= TARGET else 1
 
 
@@ -207,10 +222,12 @@ def measure_locally(workers: int, options: Any) -> Measurement:
     (folder / "scenario/s.yaml").write_text(scenario)
     with local_fleet(options.tidelock, folder, workers, share_host=not options.run_s) as (fleet, machines):
 
-        def strike(elected: str) -> None:
+        def strike(elected: str) -> set[str]:
             print("before the faults,", machines.usage(elected), flush=True)
-            for name in [elected, "s1", *(f"w{number}" for number in range(int(DYING_SHARE * workers)))]:
+            dead = {f"w{number}" for number in range(int(DYING_SHARE * workers))}
+            for name in [elected, "s1", *dead]:
                 machines.kill(name)
+            return dead
 
         measurement = measure(fleet, str(folder / "scenario/s.yaml"), workers, options, strike)
         print("in all,", machines.usage(fleet.elected()), "and", machines.usage("s2"))
@@ -221,21 +238,23 @@ def measure_locally(workers: int, options: Any) -> Measurement:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    local, remote, comparison = (commands.add_parser(name) for name in ["local", "measure", "compare"])
-    for command, seconds, warm_up in [(local, 90, 35), (remote, 900, 400)]:
+    local, counting, reading, comparison = map(commands.add_parser, ["local", "count", "read-back", "compare"])
+    for command in [local, counting, reading]:
         command.add_argument("--tidelock", default="target/release/tidelock", type=os.path.abspath)
-        command.add_argument("--hunt", action="store_true")
-        command.add_argument("--seconds", type=float, default=seconds)
-        command.add_argument("--warm-up", type=float, default=warm_up, help="longer than the slowest run")
-        command.add_argument("--sample", type=int, default=8, help="runs to make again, all at once")
+    local.add_argument("--hunt", action="store_true")
+    local.add_argument("--seconds", type=float, default=90)
+    local.add_argument("--warm-up", type=float, default=35, help="longer than the slowest run")
+    local.add_argument("--sample", type=int, default=8, help="runs to make again, all at once")
     local.add_argument("sizes", type=int, nargs="+")
     local.add_argument("--run-s", type=int, default=25, help="with 0, workers share this machine for tiny runs")
     local.add_argument("--folder", default="target", help="for the disks and logs, which are left there")
-    remote.add_argument("plan")
-    remote.add_argument("scenario")
-    remote.add_argument("--workers", type=int, required=True)
-    remote.add_argument("--faults", required=True, metavar="COMMAND")
-    remote.add_argument("--out", type=Path, required=True)
+    for command in [counting, reading]:
+        command.add_argument("plan")
+        command.add_argument("store")
+    counting.add_argument("--between", type=float, nargs=2, required=True, metavar="UNIX_TIME")
+    counting.add_argument("--living", type=int, required=True, help="how many workers did not die")
+    counting.add_argument("--dead", type=Path, required=True, help="a file with the host names of the others")
+    reading.add_argument("--share", type=int, nargs=2, default=[0, 1], metavar=("NUMBER", "OF"))
     comparison.add_argument("files", type=Path, nargs=2)
     options = parser.parse_args()
 
@@ -249,12 +268,12 @@ def main() -> int:
         measurements = [measure_locally(size, options) for size in options.sizes]
         return compare(measurements[0], measurements[-1])
 
-    def strike(elected: str) -> None:
-        subprocess.run(options.faults, shell=True, check=True, env=os.environ | {"ELECTED": elected})
-
-    measurement = measure(Fleet(options.tidelock, options.plan), options.scenario, options.workers, options, strike)
-    options.out.write_text(json.dumps(asdict(measurement)) + "\n")
-    print(measurement)
+    fleet = Fleet(options.tidelock, options.plan)
+    if options.command == "read-back":
+        read_back(fleet, options.store, *options.share)
+    else:
+        (began, ended), dead = options.between, set(options.dead.read_text().split())
+        print(json.dumps(asdict(count(fleet.finished(options.store), began, ended, options.living, dead))))
     return 0
 
 

@@ -1,7 +1,7 @@
 # What grows with the number of workers
 
 **The question for real machines.** Do finished seeds an hour grow at 90% of proportion from 100 to 1,000 workers, for a sweep and for a hunt, while a tenth of the workers, a shelf and the elected keeper die?
-`bench/scale.py measure` and `compare` answer it for a fleet that runs. It has not been asked there yet.
+It takes two sizes, 100 and 1,000 machines of one core, each for one sweep of the full Driftnet and one hunt. The small one goes first, since it also tries the scripts.
 
 One machine can't answer it: here the workers' own processor time is the limit. It can show what breaks. All figures below are single runs of `bench/scale.py local` with a development build,
 on 8 cores of a machine at load 80 to 100. That makes each call far dearer than in a release.

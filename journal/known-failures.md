@@ -30,7 +30,7 @@ A report lost its line. What tells two apart now is the function, for Python als
 | the check of a queue, by an invented message | losses and repeats are looked for all the same |
 
 A flag beside the scenario, like `--chaos`, would have had to go into a sweep's definition, a run's settings and every variant. The text is in all of those already.
-A check of transactions still stops at its plainest anomaly, since the graph can't be built on reads that contradict each other.
+A check of transactions [goes on past its first anomaly](bugs/known-cycle-hides-another.md) too.
 
 An assertion that no run meets also kept a night red, and a known failure can be its cause. It can be known, but only by name: a hunt that stops at its first run has met none, and would have made them all known.
 

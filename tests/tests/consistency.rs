@@ -154,7 +154,10 @@ fn postgresql_keeps_each_of_its_levels_and_no_higher_one() {
         let scenario = edited(&scenario, &[(".py, serializable", &format!(".py, {level}"))]);
         let ended = bench.run(&scenario, checks[kept], "").expect(i32::from(kept < 2));
         let failures = bench.json(&format!("{}/manifest.json", checks[kept]))["failures"].clone();
-        assert_eq!(failures.as_array().unwrap().len(), 2 - kept, "{ended:?}");
+        let texts = failures.as_array().unwrap().iter().map(|it| it["text"].as_str().unwrap());
+        let failed =
+            std::collections::BTreeSet::from_iter(texts.map(|text| text.split('`').nth(1)));
+        assert_eq!(failed.len(), 2 - kept, "{ended:?}");
         checks[kept + 1..].iter().fold(ended, |ended, check| {
             ended.says(&format!("check `{}`: 2 transactions form a cycle", check.replace('_', " ")))
         });

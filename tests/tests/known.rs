@@ -172,3 +172,19 @@ fn a_check_that_is_known_to_be_undecided_at_times_must_be_decided_by_some_run() 
     bench.tidelock("known add known.yaml 0.st --failure answer").expect(0);
     bench.tidelock("results 0.st --known known.yaml").expect(0);
 }
+
+#[test]
+fn no_number_of_known_reports_hides_a_new_one() {
+    let bench = Bench::default();
+    let night = |name: &str, tables: &str, options: &str| {
+        let script = format!("print STDERR qq(AssertionError: table $_ is torn) for {tables}");
+        write(&bench, name, "", &script);
+        bench.tidelock(&format!("sweep {name}.yaml --seeds 1 --store {name}.st {options}"))
+    };
+    for (name, known) in [("full", "q(g)..q(v)"), ("flood", "q(g)..q(y)")] {
+        night(name, known, "").expect(1);
+        night(&format!("{name}-again"), known, &format!("--known {name}.st")).expect(0);
+        let more = format!("{known}, q(z)");
+        night(&format!("{name}-more"), &more, &format!("--known {name}.st")).expect(1);
+    }
+}

@@ -49,7 +49,11 @@ fn printed(at_s: u64, json: Value) -> Printed {
 }
 
 fn check(history: &History, level: Isolation) -> Option<Anomaly> {
-    check_transactions(history, level, &mut || ControlFlow::Continue(())).unwrap().pop()
+    check_all(history, level).into_iter().next()
+}
+
+fn check_all(history: &History, level: Isolation) -> Vec<Anomaly> {
+    check_transactions(history, level, &mut || ControlFlow::Continue(())).unwrap()
 }
 
 /// Reads concurrent transactions such as `a1=5 r2=3,4`. One that begins with `fail` or `info` has that outcome.
@@ -127,6 +131,27 @@ fn only_strict_serializability_forbids_a_stale_read() {
   T2 is a txn [r 1 []] (invoked at 200.000000000s)
     and precedes T1, since it did not see T1's append of 1 to key 1"
     );
+}
+
+#[test]
+fn no_anomaly_hides_one_of_another_kind() {
+    let kinds: [(&str, &[&str]); 5] = [
+        ("G2-item", &["r1= a2=1", "r2= a1=1"]),
+        ("G1c", &["a3=1 r5=1", "a4=1 r3=1", "a5=1 r4=1"]),
+        ("G-single", &["a6=1 a7=1", "r6=1 a8=1", "r8=1 r7="]),
+        ("G1a", &["fail a9=1", "r9=1"]),
+        ("incompatible order", &["a10=1", "a10=2", "r10=1,2", "r10=2,1"]),
+    ];
+    for subset in 1..1 << kinds.len() {
+        let chosen = || (0..).zip(kinds).filter(|(bit, _)| subset >> bit & 1 == 1).map(|it| it.1);
+        let texts = Vec::from_iter(chosen().flat_map(|(_, texts)| texts.iter().copied()));
+        let found = check_all(&history(&written(&texts)), Serializable);
+        let mut found = Vec::from_iter(found.into_iter().map(|anomaly| anomaly.name.unwrap()));
+        let mut expected = Vec::from_iter(chosen().map(|(name, _)| name));
+        found.sort();
+        expected.sort();
+        assert_eq!(found, expected);
+    }
 }
 
 #[test]

@@ -1,8 +1,7 @@
-//! The cycle of a graph that has the fewest dependencies.
+//! The cycles of a graph that have the fewest dependencies.
 //!
 //! Each node is tried as the cycle's highest, by a breadth-first search that stays within its strongly connected
-//! component and gives up at the length of the best cycle so far. Most edges lead to higher nodes, so most of
-//! these searches end at once.
+//! component. Most edges lead to higher nodes, so most of these searches end at once.
 
 use std::collections::VecDeque;
 
@@ -12,10 +11,8 @@ use petgraph::visit::EdgeRef;
 
 use super::graph::Graph;
 
-/// After so many edges the best cycle so far will do.
+/// After so many edges the cycles so far will do.
 const MAX_STEPS: usize = 200_000_000;
-/// No transaction depends on itself.
-const MIN_LENGTH: u32 = 2;
 
 /// Returns the number of each node's strongly connected component.
 pub fn components(graph: &Graph) -> Vec<u32> {
@@ -26,20 +23,22 @@ pub fn components(graph: &Graph) -> Vec<u32> {
     numbers
 }
 
-pub fn smallest(graph: &Graph) -> Option<Vec<EdgeIndex>> {
+/// Calls `found` with the shortest cycle in which each node is the highest. Returns false if it has given up after some.
+pub fn each_shortest(graph: &Graph, mut found: impl FnMut(&[EdgeIndex])) -> bool {
     let visits = vec![None; graph.node_count()];
     let mut search =
         Search { graph, components: components(graph), visits, queue: VecDeque::new(), steps: 0 };
-    let (mut best, mut bound) = (None, u32::MAX);
+    let mut has_found = false;
     for start in graph.node_indices() {
-        if let Some(length) = search.come_back_to(start, bound) {
-            (best, bound) = (Some(search.way_round(start)), length);
+        if has_found && search.steps > MAX_STEPS {
+            return false;
         }
-        if bound == MIN_LENGTH || best.is_some() && search.steps > MAX_STEPS {
-            break;
+        if search.comes_back_to(start) {
+            found(&search.way_round(start));
+            has_found = true;
         }
     }
-    best
+    true
 }
 
 struct Search<'a> {
@@ -63,8 +62,9 @@ impl Search<'_> {
         self.visits[node.index()].filter(|visit| visit.start == start).map(|visit| visit.length)
     }
 
-    /// Returns the length of the shortest cycle whose highest node is `start`, if that is below `bound`.
-    fn come_back_to(&mut self, start: NodeIndex, mut bound: u32) -> Option<u32> {
+    /// Searches for the shortest cycle whose highest node is `start`.
+    fn comes_back_to(&mut self, start: NodeIndex) -> bool {
+        let mut bound = u32::MAX;
         self.queue.push_back((start, 0));
         while let Some((node, so_far)) = self.queue.pop_front() {
             for edge in self.graph.edges(node) {
@@ -85,7 +85,7 @@ impl Search<'_> {
                 }
             }
         }
-        self.length_to(start, start)
+        self.length_to(start, start).is_some()
     }
 
     fn way_round(&self, start: NodeIndex) -> Vec<EdgeIndex> {

@@ -10,6 +10,7 @@ mod graph;
 mod unread;
 mod versions;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::ops::ControlFlow;
 
@@ -29,28 +30,47 @@ pub enum Isolation {
     StrictSerializable,
 }
 
-/// Returns the plainest anomaly if there is any, or `None` if `watch`, which is asked now and then, interrupts.
+/// Returns the plainest anomaly of each name, plainest first, or `None` if `watch`, which is asked now and then, interrupts.
 pub fn check_transactions(
     history: &History,
     isolation: Isolation,
     watch: &mut dyn FnMut() -> ControlFlow<()>,
 ) -> Option<Vec<Anomaly>> {
     let mut budget = Budget::new(watch);
-    let anomaly = check(history, isolation, &mut budget).err();
-    (!budget.is_interrupted).then(|| Vec::from_iter(anomaly))
+    let (versions, mut anomalies) = Versions::of(history, isolation);
+    let dependencies = Dependencies::of(&versions, isolation);
+    anomalies.extend(cycles(&versions, &dependencies, isolation));
+    if anomalies.is_empty() && versions.lists.iter().all(|list| list.reads.is_empty()) {
+        anomalies.push(Anomaly::nothing_like(r#""txn", "value": [["r", …"#));
+    }
+    if anomalies.is_empty() && isolation == Isolation::Snapshot {
+        budget.add_share(versions.transactions.len());
+        anomalies.extend(unread::find_order(&versions, &dependencies, &mut budget).err());
+    }
+    let mut names = BTreeSet::new();
+    anomalies.retain(|anomaly| names.insert(anomaly.name.clone()));
+    (!budget.is_interrupted).then_some(anomalies)
 }
 
-fn check(history: &History, isolation: Isolation, budget: &mut Budget<'_>) -> Result<(), Anomaly> {
-    let versions = Versions::of(history, isolation)?;
-    let dependencies = Dependencies::of(&versions, isolation);
-    if let Some(edges) = cycle::smallest(&dependencies.graph) {
-        return Err(describe_cycle(&versions, dependencies.along(&edges), isolation));
-    }
-    if isolation != Isolation::Snapshot {
-        return Ok(());
-    }
-    budget.add_share(versions.transactions.len());
-    unread::find_order(&versions, &dependencies, budget)
+/// Returns the smallest cycle of each name, so that a common anomaly hides no other.
+fn cycles(
+    versions: &Versions<'_>,
+    dependencies: &Dependencies,
+    isolation: Isolation,
+) -> Vec<Anomaly> {
+    let mut smallest = BTreeMap::<_, Vec<_>>::new();
+    let is_whole = cycle::each_shortest(&dependencies.graph, |edges| {
+        let cycle = dependencies.along(edges);
+        let best = smallest.entry(name_of(&cycle, isolation)).or_default();
+        if best.is_empty() || cycle.len() < best.len() {
+            *best = cycle;
+        }
+    });
+    let mut cycles = Vec::from_iter(smallest.into_values());
+    cycles.sort_by_key(Vec::len);
+    let text = "there are too many cycles to search for those of other kinds";
+    let rest = (!is_whole).then(|| versions.anomaly(AnomalyKind::Undecided, text.into(), &[]));
+    cycles.into_iter().map(|cycle| describe_cycle(versions, cycle, isolation)).chain(rest).collect()
 }
 
 /// Each transaction of the `cycle` comes with the reason why it precedes the next.

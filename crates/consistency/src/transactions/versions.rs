@@ -1,6 +1,7 @@
 //! The order of each list's appends, as its longest read shows it, and the reads that no such order explains.
 
-use std::collections::HashMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 
 use super::Isolation;
 use crate::history::{Function, History, Operation, Type};
@@ -52,19 +53,28 @@ pub struct Read {
 }
 
 impl<'a> Versions<'a> {
-    pub fn of(history: &'a History, isolation: Isolation) -> Result<Self, Anomaly> {
+    /// Also returns the first anomaly of each list that has no order. Such a list is left empty, so the others can be checked.
+    pub fn of(history: &'a History, isolation: Isolation) -> (Self, Vec<Anomaly>) {
         let mut versions =
             Self { may_be_overtaken: isolation == Isolation::ReadCommitted, ..Self::default() };
+        let mut anomalies = BTreeMap::new();
         for operation in &history.operations {
             if operation.function == Function::Txn {
-                versions.add(operation)?;
+                versions.add(operation, &mut anomalies);
             }
         }
-        if versions.lists.iter().all(|list| list.reads.is_empty()) {
-            return Err(Anomaly::nothing_like(r#""txn", "value": [["r", …"#));
+        for list in 0..versions.lists.len() {
+            if let Entry::Vacant(entry) = anomalies.entry(list as u32)
+                && let Err(anomaly) = versions.put_in_order(list)
+            {
+                entry.insert(anomaly);
+            }
         }
-        (0..versions.lists.len()).try_for_each(|list| versions.put_in_order(list))?;
-        Ok(versions)
+        for &list in anomalies.keys() {
+            let List { appends, order, reads, .. } = &mut versions.lists[list as usize];
+            (*appends, *order, *reads) = Default::default();
+        }
+        (versions, anomalies.into_values().collect())
     }
 
     pub fn operation(&self, transaction: Transaction) -> &'a Operation {
@@ -126,7 +136,7 @@ impl<'a> Versions<'a> {
         Err(self.anomaly(AnomalyKind::Violation, problem, transactions).named(name))
     }
 
-    fn add(&mut self, operation: &'a Operation) -> Result<(), Anomaly> {
+    fn add(&mut self, operation: &'a Operation, anomalies: &mut BTreeMap<u32, Anomaly>) {
         let transaction = self.transactions.len() as Transaction;
         self.transactions.push(operation);
         self.is_committed.push(operation.outcome == Type::Ok);
@@ -138,12 +148,15 @@ impl<'a> Versions<'a> {
             match step {
                 Step::Append { value, .. } => self.add_append(transaction, list, own, value),
                 Step::Read { list: elements, .. } if operation.outcome == Type::Ok => {
-                    self.add_read(transaction, list, own, elements)?;
+                    if let Entry::Vacant(entry) = anomalies.entry(list)
+                        && let Err(anomaly) = self.add_read(transaction, list, own, elements)
+                    {
+                        entry.insert(anomaly);
+                    }
                 }
                 Step::Read { .. } => {}
             }
         }
-        Ok(())
     }
 
     fn list_number(&mut self, key: &'a Atom) -> u32 {

@@ -7,6 +7,7 @@ use std::fmt::Write;
 use tidelock_protocol::record::Status;
 use tidelock_scenario::{Allow, EndFacts, FinalState, ReportFacts};
 use tidelock_trace::Failure;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::judgement::Doubt;
 use super::unlisted::{self, Unlisted};
@@ -18,7 +19,7 @@ use crate::endings::wrong_state;
 use crate::findings::{Finding, Symptom};
 use crate::transcript::{Report, Said};
 
-/// Of the different reports of one kind, program and place, so many are listed. A flood would bury the others.
+/// Of the different reports of one kind, program and place, so many are listed one by one. A flood would bury the others.
 const MAX_ALIKE_REPORTS: usize = 16;
 
 pub struct BadEnd<'a> {
@@ -73,16 +74,39 @@ pub fn describe(
     });
     let mut all = of_ends.collect::<Result<Vec<_>>>()?;
     let mut entries = BTreeMap::<_, BTreeSet<String>>::new();
-    reports.retain(|BadReport { report, entry, .. }| {
-        let alike = entries
-            .entry((&report.program, report.kind.pattern, &report.place, report.unlisted.is_some()))
-            .or_default();
-        alike.extend((alike.len() < MAX_ALIKE_REPORTS).then(|| entry.to_string()));
-        alike.contains(&entry.to_string())
-    });
-    all.extend(reports.iter().map(|report| describe_report(contract, report)));
+    let (listed, rest): (Vec<_>, Vec<_>) =
+        reports.iter().partition(|BadReport { report, entry, .. }| {
+            let alike = entries
+                .entry((
+                    &report.program,
+                    report.kind.pattern,
+                    &report.place,
+                    report.unlisted.is_some(),
+                ))
+                .or_default();
+            alike.extend((alike.len() < MAX_ALIKE_REPORTS).then(|| entry.to_string()));
+            alike.contains(&entry.to_string())
+        });
+    all.extend(listed.iter().map(|report| describe_report(contract, report)));
+    all.extend(sum_up(rest.iter().map(|report| describe_report(contract, report)), &all));
     all.iter_mut().for_each(|finding| finding.failure.host = Some(contract.plan.name.clone()));
     Ok(without_repeats(all))
+}
+
+/// Returns one failure for those of the `rest` whose signatures aren't `listed`. Its signature stands for exactly
+/// that set, so no list of known failures can hide one of them.
+fn sum_up(rest: impl Iterator<Item = Finding>, listed: &[Finding]) -> Option<Finding> {
+    let mut rest = rest
+        .filter(|it| listed.iter().all(|other| other.failure.signature != it.failure.signature));
+    let mut first = rest.next()?;
+    let mut others = BTreeSet::from_iter(rest.map(|finding| finding.failure.signature));
+    others.remove(&first.failure.signature);
+    if !others.is_empty() {
+        let (count, hash) = (others.len(), xxh3_64(Vec::from_iter(others).join("\n").as_bytes()));
+        write!(first.failure.signature, ", and {count} more (set {hash:016x})").ok();
+        write!(first.failure.text, "\n  {count} more different reports follow").ok();
+    }
+    Some(first)
 }
 
 /// The last report of the service's last second, and the lines of that kind that came with it, such as

@@ -20,8 +20,8 @@
 | the runtime's default seccomp profile | its errors, by moby's `default.json`, but for families of sockets. As a real filter it would have kept every imported host off the fast path; it costs one look at a table in each other call |
 | a Job's next pod | a try removes what the earlier ones have added to `emptyDir`s and `/dev/shm`. If they have changed an init container's files, or a second container may have used theirs, the run stops with `JobVolume` |
 | a pod's restarts | they back off as in the kubelet's `doBackOff` |
-| the command's id | open. No stop can tell when it matters, since every shell asks for its id. Answering 1 to `getpid` alone was weighed: the id also lies in robust and priority-inheriting futexes, signals, credentials, locks and `/proc`, so it takes a namespace of ids |
+| the command's id | [exact](../namespaces-of-ids.md) |
 
-**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `container_limits.rs`. `import_forms.rs`. `network_policies.rs`: `a_policy_guards_datagrams_but_not_their_answers`. `tests/known_bugs/connectors/command-is-not-process-1` is expected to fail.
+**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `container_limits.rs`. `import_forms.rs`. `network_policies.rs`: `a_policy_guards_datagrams_but_not_their_answers`.
 
 **Cost.** A chart with sysctls needs `--without`. A claim that is mounted only in several parts has its home in `/.volumes`. A service that needs io_uring needs `seccomp=unconfined`, as under Docker.

@@ -138,15 +138,17 @@ hosts:
 
 #[test]
 fn an_entry_of_proc_that_we_lack_is_named_and_is_not_listed() {
-    let (ended, output) = administer("ls /proc/self | grep -c pagemap || cat /proc/self/pagemap");
-    ended.expect(3).says("open:/proc/N/pagemap");
+    let (ended, output) =
+        administer("ls /proc/self | grep -c clear_refs || cat /proc/self/clear_refs");
+    ended.expect(3).says("open:/proc/N/clear_refs");
     assert_eq!(output, "0\n");
 }
 
 #[test]
 fn all_that_proc_and_sys_list_can_be_read() {
     let (ended, output) = administer(
-        "find /proc/$$/ /proc/1 /proc/[a-z]* /sys -type f | xargs cat >/dev/null
+        "find /proc/$$/ /proc/1 /proc/[a-z]* /sys -type f ! -name pagemap | xargs cat >/dev/null
+        head -c 8 /proc/$$/pagemap >/dev/null
         lscpu -C=NAME,ONE-SIZE | tail -1; lsblk -rno NAME,MOUNTPOINT; ipcmk -M 5000 >/dev/null; ipcs -m | grep -c 5000
         vmstat -d | grep -c ^sda; lsns -no TYPE | wc -l",
     );

@@ -33,7 +33,10 @@ impl PidFd {
 impl Object for PidFd {
     fn details(&self, kernel: &Kernel) -> String {
         let exists = self.pid == Pid::INIT || self.process(&kernel.tasks).is_some();
-        format!("Pid:\t{0}\nNSpid:\t{0}\n", if exists { self.pid.0 as i32 } else { -1 })
+        format!(
+            "Pid:\t{0}\nNSpid:\t{0}\n",
+            if exists { kernel.view().show(self.pid.0) as i32 } else { -1 }
+        )
     }
 
     fn describe(&self, _: &Kernel) -> Vec<u8> {

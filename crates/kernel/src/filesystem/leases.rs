@@ -7,6 +7,7 @@ use super::dentry::Dentry;
 use super::{Filesystem, MappedFile, Mappings};
 use crate::file::owner;
 use crate::prelude::*;
+use crate::task::View;
 use crate::wait::Waits;
 
 /// Linux's `lease-break-time`.
@@ -27,7 +28,7 @@ impl Leases {
     }
 
     /// For `/proc/locks`: the line of each lease, and those of who waits for it.
-    pub(super) fn rows(&self, waits: &Waits) -> impl Iterator<Item = Vec<String>> {
+    pub(super) fn rows(&self, waits: &Waits, view: &View) -> impl Iterator<Item = Vec<String>> {
         self.held.iter().map(move |&Lease { inode, shown, device, taker, kind, demand, file }| {
             let state = if demand.is_some() { "BREAKING" } else { "ACTIVE" };
             let access = match demand.map_or(kind, |(kind, _)| kind) {
@@ -35,7 +36,7 @@ impl Leases {
                 F_WRLCK => "WRITE",
                 _ => "UNLCK",
             };
-            let (pid, major, minor) = (taker.0, device >> 8, device & 0xff);
+            let (pid, major, minor) = (view.show(taker.0), device >> 8, device & 0xff);
             let mut rows = vec![format!(
                 "LEASE  {state:<9} {access} {pid} {major:02x}:{minor:02x}:{shown} 0 EOF"
             )];
@@ -44,7 +45,10 @@ impl Leases {
                 let is_waiting = self.channel.is_some_and(|it| waits.is_waiting(it, tid));
                 if is_waiting && wanted == inode && first.is_some_and(|it| it.file == file) {
                     let access = if needed == F_RDLCK { "READ" } else { "WRITE" };
-                    rows.push(format!("-> LEASE  BREAKER   {access} {} <none>:0 0 EOF", pid.0));
+                    rows.push(format!(
+                        "-> LEASE  BREAKER   {access} {} <none>:0 0 EOF",
+                        view.show(pid.0)
+                    ));
                 }
             }
             rows

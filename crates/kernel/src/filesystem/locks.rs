@@ -11,6 +11,7 @@ use super::inode::Access;
 use super::{dentry_of, sharing};
 use crate::file::OpenFiles;
 use crate::prelude::*;
+use crate::task::View;
 use crate::wait::Waits;
 
 /// One past the last byte that can be locked.
@@ -32,7 +33,7 @@ impl Locks {
 
     /// For `/proc/locks`: the line of each lock, and those of who waits for it. As on Linux, a waiter is
     /// listed below the first earlier one that it conflicts with.
-    pub(super) fn rows(&self, waits: &Waits) -> impl Iterator<Item = Vec<String>> {
+    pub(super) fn rows(&self, waits: &Waits, view: &View) -> impl Iterator<Item = Vec<String>> {
         let is_waiting = |tid| self.changes.is_some_and(|changes| waits.is_waiting(changes, tid));
         let waiters = self.wanted.iter().filter(|it| is_waiting(*it.0)).map(|it| it.1);
         let mut waiters = Vec::from_iter(waiters);
@@ -51,8 +52,8 @@ impl Locks {
                 tree.insert(place, (depth, wanted));
             }
             let row = |(depth, lock): (usize, &Lock)| match depth {
-                0 => lock.row(),
-                _ => format!("{}-> {}", " ".repeat(depth - 1), lock.row()),
+                0 => lock.row(view),
+                _ => format!("{}-> {}", " ".repeat(depth - 1), lock.row(view)),
             };
             tree.into_iter().map(row).collect()
         })
@@ -96,12 +97,12 @@ pub struct FlockArgs {
 }
 
 impl Lock {
-    fn row(&self) -> String {
+    fn row(&self, view: &View) -> String {
         let Self { shown, device, bytes: Range { start, end }, .. } = self;
         let (class, pid) = match self.owner {
-            Owner::Table(_) => ("POSIX ", self.taker.0 as i32),
+            Owner::Table(_) => ("POSIX ", view.show(self.taker.0) as i32),
             Owner::Description(_) => ("OFDLCK", -1),
-            Owner::Flock(_) => ("FLOCK ", self.taker.0 as i32),
+            Owner::Flock(_) => ("FLOCK ", view.show(self.taker.0) as i32),
         };
         let access = if self.kind == F_WRLCK { "WRITE" } else { "READ" };
         let file = format!("{:02x}:{:02x}:{shown}", device >> 8, device & 0xff);
@@ -201,9 +202,10 @@ pub fn control(
         let request = decode(kernel, file, command, record)?;
         sharing::on_lock_request(kernel, file, request.kind);
         sharing::on_locks(kernel, file);
-        kernel
-            .user
-            .write(pointer, &record.describing(kernel.filesystem.locks.obstacle(&request)))?;
+        kernel.user.write(
+            pointer,
+            &record.describing(kernel.filesystem.locks.obstacle(&request), kernel.view()),
+        )?;
         return Ok(0);
     }
     let enter = |kernel: &mut Kernel| decode(kernel, file, command, kernel.user.peek(pointer)?);
@@ -271,7 +273,7 @@ impl FlockArgs {
     }
 
     /// The answer of `F_GETLK`.
-    fn describing(self, lock: Option<&Lock>) -> Self {
+    fn describing(self, lock: Option<&Lock>, view: &View) -> Self {
         let Some(Lock { owner, bytes, kind, taker, .. }) = lock else {
             return Self { kind: F_UNLCK as u16, ..self };
         };
@@ -280,7 +282,7 @@ impl FlockArgs {
             whence: SEEK_SET as u16,
             start: bytes.start as i64,
             length: if bytes.end == END { 0 } else { (bytes.end - bytes.start) as i64 },
-            pid: if let Owner::Table(_) = owner { taker.0 as i32 } else { -1 },
+            pid: if let Owner::Table(_) = owner { view.show(taker.0) as i32 } else { -1 },
             ..self
         }
     }

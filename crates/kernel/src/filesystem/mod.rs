@@ -110,8 +110,8 @@ impl Filesystem {
     }
 
     /// The text of `/proc/locks`.
-    pub fn lock_listing(&self, waits: &crate::wait::Waits) -> String {
-        let locks = self.locks.rows(waits).chain(self.leases.rows(waits)).zip(1..);
+    pub fn lock_listing(&self, waits: &crate::wait::Waits, view: &crate::task::View) -> String {
+        let locks = self.locks.rows(waits, view).chain(self.leases.rows(waits, view)).zip(1..);
         locks
             .flat_map(|(rows, number)| {
                 rows.into_iter().map(move |row| format!("{number}: {row}\n"))

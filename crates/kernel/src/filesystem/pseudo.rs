@@ -38,6 +38,8 @@ pub enum Shape {
     /// One line, or nothing.
     Fixed(&'static str),
     Composed(Reader),
+    /// A file that is too long to compose. The function returns at most so many bytes, from that offset.
+    Window(fn(&mut Kernel, Subject, u64, usize) -> Result<Vec<u8>>),
     /// A file that only remembers what is written to it, since nothing simulated depends on that.
     Setting(&'static str),
     /// A setting that the kernel would have to obey, so that to change it stops the run.
@@ -124,7 +126,7 @@ impl PseudoEntry {
             Shape::Rows(_) | Shape::Lacking(_) => 0,
             Shape::Private(shape) => Self { shape, ..self }.mode(),
             Shape::Mode(mode, shape) => Self { shape, ..self }.mode() & S_IFMT | mode,
-            Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
+            Shape::Fixed(_) | Shape::Composed(_) | Shape::Window(_) => S_IFREG | 0o444,
             Shape::Setting(_)
             | Shape::Obeyed(_)
             | Shape::Planned(_)
@@ -396,6 +398,12 @@ impl Object for PseudoHandle {
 
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
         let start = transfer.offset.unwrap_or(kernel.files[file].position);
+        if let Shape::Window(read) = self.pseudo.shape {
+            let bytes = read(kernel, self.pseudo.subject, start, transfer.buffer.remaining())?;
+            transfer.buffer.put(&kernel.user, &bytes)?;
+            handle::advance(&mut kernel.files, file, transfer, start + bytes.len() as u64);
+            return Ok(bytes.len() as u64);
+        }
         let kept = self.text.take().filter(|_| start > 0 || self.is_taken_at_open());
         let text = kept.map_or_else(|| self.compose(kernel), Ok)?;
         let outcome = read_text(kernel, file, transfer, &text);

@@ -222,6 +222,7 @@ pub fn configure(kernel: &mut Kernel, id: i32, from: u64) -> SyscallResult {
 }
 
 pub fn status(kernel: &mut Kernel, id: i32) -> Result<MsqidDs> {
+    let view = kernel.view().clone();
     let entry = Queue::open(kernel, id, READ)?;
     let (queue, [sent, received]) = (&entry.body, entry.body.last);
     Ok(MsqidDs {
@@ -230,7 +231,7 @@ pub fn status(kernel: &mut Kernel, id: i32) -> Result<MsqidDs> {
         bytes: queue.bytes(),
         count: queue.messages.len() as u64,
         capacity_bytes: queue.capacity_bytes,
-        pids: [sent.0, received.0],
+        pids: [sent.0, received.0].map(|id| view.show(id)),
         unused: [0; 2],
     })
 }

@@ -269,6 +269,7 @@ impl Object for Queue {
             Some(signal) => (SIGEV_SIGNAL, signal.number(), it.pid.0),
             None => (SIGEV_NONE, 0, it.pid.0),
         });
+        let pid = kernel.view().show(pid);
         let text =
             format!("QSIZE:{bytes:<10} NOTIFY:{kind:<5} SIGNO:{number:<5} NOTIFY_PID:{pid:<6}\n");
         filesystem::pseudo::read_text(kernel, file, transfer, text.as_bytes())

@@ -125,13 +125,14 @@ pub fn set_locked(kernel: &mut Kernel, id: i32, is_locked: bool) -> SyscallResul
 }
 
 pub fn status(kernel: &mut Kernel, id: i32) -> Result<ShmidDs> {
+    let view = kernel.view().clone();
     let entry = Segment::open(kernel, id, READ)?;
     let (segment, extent) = (&entry.body, entry.body.extent.clone());
     Ok(ShmidDs {
         permissions: entry.permissions,
         bytes: segment.bytes,
         times_s: [segment.attached_s, segment.detached_s, entry.changed_s],
-        pids: [segment.creator.0, segment.last_user.0],
+        pids: [segment.creator.0, segment.last_user.0].map(|id| view.show(id)),
         attachments: memory::attachments(kernel, &extent) as u64,
         unused: [0; 2],
     })
@@ -144,8 +145,8 @@ pub fn listing(kernel: &mut Kernel) -> String {
     Segment::table(kernel);
     kernel.ipc.segments.listing(TITLES, |segment, owners, changed_s| {
         let Segment { bytes, attached_s, detached_s, creator, last_user, extent } = segment;
-        let users =
-            [creator.0.into(), last_user.0.into(), memory::attachments(kernel, extent) as u64];
+        let shown = |pid: &Pid| kernel.view().show(pid.0).into();
+        let users = [shown(creator), shown(last_user), memory::attachments(kernel, extent) as u64];
         [&[*bytes], &users[..], owners, &[*attached_s, *detached_s, changed_s, 0, 0]].concat()
     })
 }

@@ -127,14 +127,14 @@ impl AddressSpace {
         self.peak_committed_bytes.min(bytes + unseen_bytes).max(bytes).max(*peak_bytes)
     }
 
-    /// Returns `mincore`'s byte for each of the `pages` of this space, which is the present one. All that is not
-    /// committed memory is resident.
-    pub fn resident_pages(&self, platform: &dyn Platform, pages: Range<u64>) -> Vec<u8> {
+    /// Returns `mincore`'s byte for each of the `pages` of this space. All that is not committed memory is resident.
+    /// With a `platform`, which takes the present space, it also finds what was written since the last look.
+    pub fn resident_pages(&self, platform: Option<&dyn Platform>, pages: Range<u64>) -> Vec<u8> {
         let mut answers = Vec::new();
         for (part, mapping) in self.within(pages) {
             answers.extend(part.step_by(PAGE_BYTES as usize).map(|page| {
                 let is_known = !mapping.is_committed() || self.residency.touched.contains(&page);
-                u8::from(is_known || has_data(platform, mapping, page))
+                u8::from(is_known || platform.is_some_and(|it| has_data(it, mapping, page)))
             }));
         }
         answers

@@ -44,7 +44,7 @@ pub fn create(
         |kernel| request(kernel).and_then(|request| add_task(kernel, &request)),
         |kernel, &mut child| match kernel.tasks.thread(child).and_then(|it| it.vfork_parent) {
             Some(_) => Err(Error::Block(Interruption::Killable)),
-            None => Ok(child.0.into()),
+            None => Ok(kernel.view().show(child.0).into()),
         },
     )
 }
@@ -52,6 +52,7 @@ pub fn create(
 fn add_task(kernel: &mut Kernel, request: &Request) -> Result<Tid> {
     check_room(kernel, request)?;
     let tid = Tid(kernel.tasks.unused_id());
+    kernel.view().admit(tid.0);
     let pid = if request.has(linux::CLONE_THREAD) { kernel.pid() } else { Pid(tid.0) };
     if pid != kernel.pid() {
         add_process(kernel, pid, request)?;
@@ -62,7 +63,7 @@ fn add_task(kernel: &mut Kernel, request: &Request) -> Result<Tid> {
     let context = inherit_context(kernel, pid, request);
     context::add(kernel, tid, context);
     if request.has(linux::CLONE_PARENT_SETTID) {
-        tell_parent(kernel, request, request.tid_in_parent, tid.0);
+        tell_parent(kernel, request, request.tid_in_parent, kernel.view().show(tid.0));
     }
     Ok(tid)
 }
@@ -162,6 +163,8 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
         parent,
         parent_thread,
         exit_signal,
+        is_adopted: caller.is_adopted && request.has(linux::CLONE_PARENT),
+        view: caller.view.clone(),
         group: caller.group,
         session: caller.session,
         program: caller.program.clone(),
@@ -207,7 +210,7 @@ fn inherit_context(kernel: &mut Kernel, pid: Pid, request: &Request) -> ThreadCo
     }
     let word = request.tid_in_child;
     context.with_task_work(move |kernel| {
-        let _linux_ignores_it =
-            kernel.admitting_stores(|kernel| kernel.user.write(word, &kernel.tid().0));
+        let id = kernel.view().show(kernel.tid().0);
+        let _linux_ignores_it = kernel.admitting_stores(|kernel| kernel.user.write(word, &id));
     })
 }

@@ -35,7 +35,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let is_piped = streams.iter().flatten().any(|open| kernel.files[open.file].is::<Pipe>());
     let process = kernel.process();
     // What a fork writes on its parent's behalf, such as the trace of `set -x`, is none of the program's words.
-    process.history.deeds.has_written &= process.has_execed || process.parent == Pid::INIT;
+    process.history.deeds.has_written &= process.has_execed || process.guardian() == Pid::INIT;
     process.history.note_exec(program.installed.clone(), is_piped);
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
@@ -77,7 +77,7 @@ fn take_process_id(kernel: &mut Kernel) -> Tid {
 
 pub(super) fn record_start(kernel: &mut Kernel, pid: Pid, planned: Option<u32>) {
     let process = kernel.process_of(pid);
-    let (program, parent) = (process.program.clone(), process.parent.0);
+    let (program, parent) = (process.program.clone(), process.guardian().0);
     kernel.record_event(Event::ProcessStarted {
         process: pid.0,
         parent,

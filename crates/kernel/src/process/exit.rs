@@ -9,7 +9,7 @@ use super::{backtrace, context, inspect, usage};
 use crate::ipc::semaphores;
 use crate::prelude::*;
 use crate::signal::{self, DefaultAction, FatalSignals, Info, Signal, job, timer};
-use crate::task::{Change, Life, Tasks, futex};
+use crate::task::{Change, Life, Process, Tasks, futex};
 
 impl FatalSignals for Kernel {
     fn die_of(&mut self, signal: Signal) {
@@ -123,7 +123,7 @@ fn anchored_groups(tasks: &Tasks, pid: Pid) -> BTreeSet<Pid> {
     family.filter(|(_, it)| job::anchors_group(tasks, it)).map(|(_, it)| it.group).collect()
 }
 
-/// Who inherits the children of `pid` when that ends.
+/// Who becomes the [guardian](Process::guardian) of the children of `pid` when that ends.
 pub fn heir_of(tasks: &Tasks, pid: Pid) -> Pid {
     let mut heir = tasks.process(pid).map_or(Pid::INIT, |process| process.parent);
     while let Some(ancestor) = tasks.process(heir)
@@ -135,10 +135,14 @@ pub fn heir_of(tasks: &Tasks, pid: Pid) -> Pid {
 }
 
 fn pass_on_children(kernel: &mut Kernel, pid: Pid) {
-    let heir = heir_of(&kernel.tasks, pid);
+    let subreaper = heir_of(&kernel.tasks, pid);
+    let is_alive = |&init: &Pid| kernel.tasks.process(init).is_some_and(Process::is_alive);
+    let adopter = kernel.view().init().filter(is_alive).filter(|_| subreaper == Pid::INIT);
+    let heir = adopter.unwrap_or(subreaper);
     for child in kernel.tasks.select(|child| child.parent == pid) {
         let Some(process) = kernel.tasks.process_mut(child) else { continue };
         (process.parent, process.parent_thread) = (heir, Tid(heir.0));
+        process.is_adopted = adopter.is_some();
         process.exit_signal = Some(Signal::SIGCHLD);
         tell_parent(kernel, child);
     }

@@ -10,7 +10,7 @@ use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
 use crate::schedule::ThreadContext;
 use crate::signal::timer;
-use crate::task::{Change, Credentials, Descriptor, Ids, Name, Owner, Process, Thread};
+use crate::task::{Change, Credentials, Descriptor, Ids, Name, Owner, Process, Thread, View};
 use crate::{file, memory};
 
 /// Starting a program takes up to this long, so that hosts that start together read different
@@ -83,6 +83,7 @@ fn spawn(
     filesystem::start_context(kernel, pid, origin);
     let mut fresh = Process::new(kernel, origin, credentials);
     privileges::set_limits(&mut fresh.limits, &privileges);
+    join_container(kernel, &mut fresh, pid, owner);
     let process = Process { threads: vec![tid], program, owner, has_execed: true, ..fresh };
     kernel.tasks.add_process(pid, process);
     kernel.tasks.add_thread(tid, thread);
@@ -98,6 +99,22 @@ fn spawn(
     let delay_ns = kernel.stream(&format!("start of {id}")).below(MAX_START_DELAY.as_nanos());
     kernel.scheduler.stay_busy_until(kernel.now + Span::from_nanos(delay_ns));
     pid
+}
+
+/// A container's command may be the process 1 of a new namespace, which its probes and visitors then enter.
+fn join_container(kernel: &Kernel, process: &mut Process, pid: Pid, owner: Owner) {
+    let container = &kernel.plan.processes[process.origin as usize].lifecycle.container;
+    if !container.as_ref().is_some_and(|container| container.is_init) {
+        return;
+    }
+    if owner == Owner::Service {
+        (process.view, process.session, process.signals.is_init) =
+            (View::new_namespace(), pid, true);
+    } else {
+        process.view = kernel.containers_view(process.origin);
+    }
+    process.group = pid;
+    process.view.admit(pid.0);
 }
 
 fn run_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) {

@@ -23,7 +23,7 @@ pub fn on_end(kernel: &mut Kernel, has_failed: bool) {
     let process = kernel.process();
     let childs = process.last_child.filter(|&(at, _)| now <= at + RECENT).map(|it| it.1);
     // A subshell stands for its own last command.
-    let (command, parent) = (process.command.or(childs), process.parent);
+    let (command, parent) = (process.command.or(childs), process.guardian());
     if let Some((command, parent)) = command.zip(kernel.tasks.process_mut(parent)) {
         parent.last_child = Some((now, command));
     }

@@ -13,7 +13,7 @@ use crate::task::{RELEASE, VERSION};
 use crate::time::{self, Clock};
 
 pub static PROC: Shape = Dir(&[
-    ("1", About(1, &process::INIT)),
+    ("", Each(process::HOSTS_INIT, &process::INIT)),
     ("", Each(process::PROCESSES, &process::PROCESS)),
     (
         "cgroups",
@@ -29,19 +29,27 @@ pub static PROC: Shape = Dir(&[
         Fixed("nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tcgroup2\nnodev\tdevpts\n\text4"),
     ),
     ("loadavg", Composed(load)),
-    ("locks", Composed(|kernel, _| Ok(kernel.filesystem.lock_listing(&kernel.waits).into()))),
+    (
+        "locks",
+        Composed(|kernel, _| {
+            Ok(kernel.filesystem.lock_listing(&kernel.waits, kernel.view()).into())
+        }),
+    ),
     ("meminfo", Composed(memory)),
     ("modules", Fixed("")),
     ("mounts", Link(|_, _| Ok(b"self/mounts".into()))),
     ("net", Link(|_, _| Ok(b"self/net".into()))),
     ("partitions", Composed(block::partitions)),
-    ("self", Link(|kernel, _| Ok(format!("{}", kernel.pid().0).into()))),
+    ("self", Link(|kernel, _| Ok(format!("{}", kernel.view().show(kernel.pid().0)).into()))),
     ("stat", Composed(activity)),
     ("swaps", Fixed("Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority")),
     ("sys", Dir(sysctl::ENTRIES)),
     (
         "thread-self",
-        Link(|kernel, _| Ok(format!("{}/task/{}", kernel.pid().0, kernel.tid().0).into())),
+        Link(|kernel, _| {
+            let [pid, tid] = [kernel.pid().0, kernel.tid().0].map(|id| kernel.view().show(id));
+            Ok(format!("{pid}/task/{tid}").into())
+        }),
     ),
     ("uptime", Composed(uptime)),
     (
@@ -160,7 +168,7 @@ fn uptime(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 }
 
 fn load(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let newest = kernel.tasks.threads().last().map_or(0, |(tid, _)| tid.0);
+    let newest = kernel.tasks.threads().last().map_or(0, |(tid, _)| kernel.view().show(tid.0));
     line(format_args!("0.00 0.00 0.00 1/{} {newest}", kernel.tasks.threads().len()))
 }
 

@@ -13,6 +13,7 @@ mod machine;
 mod namespaces;
 mod network;
 mod notes;
+mod pagemap;
 mod process;
 mod summary;
 mod sys;

@@ -4,7 +4,7 @@ use linux_raw_sys::general::*;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::Shape::{self, *};
-use super::{Series, Subject, Table, line, machine, namespaces, network, notes, summary};
+use super::{Series, Subject, Table, line, machine, namespaces, network, notes, pagemap, summary};
 use crate::filesystem::{self, Dentry, FsContext};
 use crate::memory::{self, AddressSpace, page_down};
 use crate::prelude::*;
@@ -35,7 +35,7 @@ const COMMON: Table = &[
     ),
     // Linux says this whenever it can't name the function in which a thread sleeps.
     ("wchan", Composed(|_, _| Ok(b"0".into()))),
-    ("", Lacking("clear_refs map_files mem pagemap")),
+    ("", Lacking("clear_refs map_files mem")),
 ];
 
 /// What a process and its threads both have, and then the entries that are given.
@@ -58,6 +58,7 @@ macro_rules! task {
         ("statm", Composed(summary::statm)),
         ("status", Composed(summary::status)),
         ("numa_maps", Private(&Composed(mapping_policies))),
+        ("pagemap", Mode(0o400, &Private(&Window(pagemap::read)))),
         ("personality", Mode(0o400, &Private(&Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality)))))),
         ("schedstat", Composed(summary::schedstat)),
         ("smaps_rollup", Private(&Composed(mapping_totals))),
@@ -109,7 +110,7 @@ const OF_INIT: Table = &[
     ("personality", Mode(0o400, &Private(&Fixed("00000000")))),
     ("schedstat", Fixed("0 0 0")),
     ("smaps_rollup", Private(&Fixed(""))),
-    ("", Lacking("children syscall timerslack_ns")),
+    ("", Lacking("children pagemap syscall timerslack_ns")),
 ];
 
 const IDENTITY_MAP: Shape =
@@ -137,7 +138,7 @@ impl Subject {
         if self.process(kernel)?.is_zombie() { Err(Errno::ENOENT) } else { Ok(self) }
     }
 
-    fn space(self, kernel: &Kernel) -> Result<SpaceId, Errno> {
+    pub(super) fn space(self, kernel: &Kernel) -> Result<SpaceId, Errno> {
         let context =
             self.process(kernel)?.threads.iter().find_map(|&tid| kernel.scheduler.get(tid));
         Ok(context.ok_or(Errno::ENOENT)?.space())
@@ -202,10 +203,18 @@ fn command_line(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     Ok(arguments)
 }
 
+pub const HOSTS_INIT: Series = Series {
+    list: |kernel, _| kernel.view().show_all([Pid::INIT.0].into_iter()),
+    find: |kernel, subject, number| {
+        (kernel.view().find(number) == Pid::INIT.0).then_some(Subject { number, ..subject })
+    },
+};
+
 /// As on Linux, a thread has an entry here too, which no listing shows.
 pub const PROCESSES: Series = Series {
-    list: |kernel, _| kernel.tasks.processes().map(|(pid, _)| pid.0).collect(),
+    list: |kernel, _| kernel.view().show_all(kernel.tasks.processes().map(|(pid, _)| pid.0)),
     find: |kernel, _, number| {
+        let number = kernel.view().find(number);
         let pid = kernel.tasks.thread(Tid(number)).map_or(Pid(number), |thread| thread.pid);
         kernel.tasks.process(pid).map(|_| Subject {
             pid,
@@ -220,9 +229,10 @@ const THREADS: Series = Series {
     list: |kernel, subject| {
         let Ok(process) = subject.process(kernel) else { return Vec::new() };
         let ended = process.ended_main_thread.as_ref().map(|_| subject.pid.0);
-        ended.into_iter().chain(process.threads.iter().map(|tid| tid.0)).collect()
+        kernel.view().show_all(ended.into_iter().chain(process.threads.iter().map(|tid| tid.0)))
     },
     find: |kernel, subject, number| {
+        let number = kernel.view().find(number);
         let found = Subject { tid: Tid(number), number, is_thread: true, ..subject };
         found.thread(kernel).is_ok_and(|thread| thread.pid == subject.pid).then_some(found)
     },
@@ -241,7 +251,11 @@ const DESCRIPTORS: Series = Series {
 
 fn children(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let children = kernel.tasks.select(|process| process.parent_thread == subject.tid);
-    Ok(children.iter().map(|pid| format!("{} ", pid.0)).collect::<String>().into())
+    Ok(children
+        .iter()
+        .map(|pid| format!("{} ", kernel.view().show(pid.0)))
+        .collect::<String>()
+        .into())
 }
 
 fn rename(kernel: &mut Kernel, subject: Subject, name: &[u8]) -> Result<()> {
@@ -252,7 +266,7 @@ fn rename(kernel: &mut Kernel, subject: Subject, name: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// In a container the command is process 1, and other processes log by writing to `/proc/1/fd/1`.
+/// A container's processes log by writing to `/proc/1/fd/1`, so the host's process 1 has the command's descriptors.
 fn holder_of_descriptors(kernel: &Kernel, subject: Subject) -> Result<&Process, Errno> {
     if subject.pid > Pid::INIT || kernel.plan.image.is_empty() {
         return subject.process(kernel);

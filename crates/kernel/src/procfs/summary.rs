@@ -104,9 +104,10 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         |first: usize, values: &[i128]| fields[first..][..values.len()].copy_from_slice(values);
     let (scheduling, wide) = (&thread.scheduling, i128::from);
     // The indices are the numbers that proc_pid_stat(5) gives the fields.
-    set(4, &[process.parent.0.into(), process.group.0.into(), process.session.0.into(), 0, -1]);
+    let shown = |pid: Pid| kernel.view().show(pid.0).into();
+    set(4, &[shown(process.parent), shown(process.group), shown(process.session), 0, -1]);
     if let Some((number, foreground)) = terminal::controlling(&kernel.terminals, process) {
-        set(7, &[FIRST_TERMINAL + number, foreground.0].map(i128::from));
+        set(7, &[(FIRST_TERMINAL + number).into(), shown(foreground)]);
     }
     set(10, &[usage::of_process(kernel, subject.pid).faults, process.children.faults].map(wide));
     set(14, &[time::ticks(kernel.clock(clock)), 0, time::ticks(process.children.time)].map(wide));
@@ -137,8 +138,10 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         );
     }
     let rest: String = fields[4..].iter().map(|field| format!(" {field}")).collect();
-    let (head, tail) =
-        (format!("{} (", subject.tid.0), format!(") {}{rest}\n", &subject.state(kernel)?[..1]));
+    let (head, tail) = (
+        format!("{} (", kernel.view().show(subject.tid.0)),
+        format!(") {}{rest}\n", &subject.state(kernel)?[..1]),
+    );
     Ok([head.as_bytes(), thread.name.text(), tail.as_bytes()].concat())
 }
 
@@ -152,6 +155,7 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let (size, bits) =
         (|bytes: u64| format!("{:>8} kB", bytes >> 10), |bits: u64| format!("{bits:016x}"));
     let number = |number: u32| format!("{number}");
+    let shown = |id: u32| number(kernel.view().show(id));
     let may_use = |cpu: u32| thread.scheduling.affinity.allows(cpu);
     let highest_fd = process.descriptors.iter().last().map_or(0, |(fd, _)| fd.0 as u32);
     let table_size = (highest_fd + 1).next_power_of_two().max(64);
@@ -168,19 +172,19 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let rows = [
         ("Umask", format!("{:04o}", subject.fs_context(kernel)?.umask)),
         ("State", subject.state(kernel)?.into()),
-        ("Tgid", number(subject.pid.0)),
+        ("Tgid", shown(subject.pid.0)),
         ("Ngid", number(0)),
-        ("Pid", number(subject.tid.0)),
-        ("PPid", number(process.parent.0)),
+        ("Pid", shown(subject.tid.0)),
+        ("PPid", shown(process.parent.0)),
         ("TracerPid", number(0)),
         ("Uid", ids(who.uid)),
         ("Gid", ids(who.gid)),
         ("FDSize", number(if process.is_zombie() { 0 } else { table_size })),
         ("Groups", who.groups.iter().map(|group| format!("{group} ")).collect()),
-        ("NStgid", number(subject.pid.0)),
-        ("NSpid", number(subject.tid.0)),
-        ("NSpgid", number(process.group.0)),
-        ("NSsid", number(process.session.0)),
+        ("NStgid", shown(subject.pid.0)),
+        ("NSpid", shown(subject.tid.0)),
+        ("NSpgid", shown(process.group.0)),
+        ("NSsid", shown(process.session.0)),
         ("VmPeak", size(memory.map_or(0, |memory| memory.peak_mapped_bytes))),
         ("VmSize", size(mapped)),
         ("VmLck", size_of_all(&|it| it.vm_flags.contains(VmFlags::LOCKED))),

@@ -177,8 +177,14 @@ const CONTROL_GROUP: Table = &[
         "pids.max",
         Composed(|kernel, _| limited_pids(kernel).map_or(line("max"), |(_, most)| line(most))),
     ),
-    ("cgroup.procs", Composed(|kernel, _| members(kernel.tasks.processes().map(|(pid, _)| pid.0)))),
-    ("cgroup.threads", Composed(|kernel, _| members(kernel.tasks.threads().map(|(tid, _)| tid.0)))),
+    (
+        "cgroup.procs",
+        Composed(|kernel, _| members(kernel, kernel.tasks.processes().map(|(pid, _)| pid.0))),
+    ),
+    (
+        "cgroup.threads",
+        Composed(|kernel, _| members(kernel, kernel.tasks.threads().map(|(tid, _)| tid.0))),
+    ),
     (
         "pids.current",
         Composed(|kernel, _| {
@@ -260,8 +266,9 @@ fn node_memory(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 }
 
 /// Process 1 is built in, so no table has it.
-fn members(ids: impl Iterator<Item = u32>) -> Result<Vec<u8>> {
-    Ok([1].into_iter().chain(ids).map(|id| format!("{id}\n")).collect::<String>().into())
+fn members(kernel: &Kernel, ids: impl Iterator<Item = u32>) -> Result<Vec<u8>> {
+    let ids = kernel.view().show_all([Pid::INIT.0].into_iter().chain(ids));
+    Ok(ids.iter().map(|id| format!("{id}\n")).collect::<String>().into())
 }
 
 fn cpu_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {

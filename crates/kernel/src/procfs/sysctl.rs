@@ -193,12 +193,12 @@ const USER: Table = &[
     ("max_inotify_watches", Tuned(&Limit::InotifyMaxUserWatches)),
 ];
 
-/// A limit on namespaces is never reached, since to make one stops the run.
+/// No user namespace is allowed. The other limits are never reached, since to make a namespace stops the run.
 const NAMESPACES: Table = lines! {
     Obeyed {
         "max_cgroup_namespaces": "65536", "max_ipc_namespaces": "65536", "max_mnt_namespaces": "65536",
         "max_net_namespaces": "65536", "max_pid_namespaces": "65536", "max_time_namespaces": "65536",
-        "max_user_namespaces": "65536", "max_uts_namespaces": "65536",
+        "max_user_namespaces": "0", "max_uts_namespaces": "65536",
     }
 };
 

@@ -24,7 +24,7 @@ impl SigEvent {
 
     /// Who in the caller's process gets which signal, if anyone does.
     pub fn notice(&self, kernel: &Kernel) -> Result<Option<(Target, Signal)>, Errno> {
-        let (pid, tid) = (kernel.pid(), Tid(self.thread));
+        let (pid, tid) = (kernel.pid(), Tid(kernel.view().find(self.thread)));
         let target = match self.kind {
             SIGEV_NONE => return Ok(None),
             SIGEV_SIGNAL | SIGEV_THREAD => Target::Process(pid),

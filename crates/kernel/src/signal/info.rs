@@ -1,7 +1,7 @@
 //! Why a signal was sent: the part of `siginfo_t` that Linux keeps.
 
 use linux_raw_sys::general::{CLD_CONTINUED, CLD_EXITED, CLD_KILLED, CLD_STOPPED};
-use linux_raw_sys::general::{SI_KERNEL, SI_TIMER};
+use linux_raw_sys::general::{SI_KERNEL, SI_SIGIO, SI_TIMER};
 
 use super::Signal;
 use crate::prelude::*;
@@ -79,6 +79,16 @@ impl Info {
     /// The process that sent this, if one did.
     pub fn sender(&self) -> Option<Pid> {
         (self.code <= 0 && self.code != SI_TIMER).then_some(Pid(self.words[0] as u32))
+    }
+
+    /// Translates the id of the sender or the child, if it has one.
+    pub fn with_ids(mut self, translate: impl FnOnce(u32) -> u32) -> Self {
+        let is_of_child = self.number == i32::from(Signal::SIGCHLD.number())
+            && (CLD_EXITED..=CLD_CONTINUED).contains(&(self.code as u32));
+        if is_of_child || self.sender().is_some() && self.code != SI_SIGIO {
+            self.words[0] = pair(translate(self.words[0] as u32), (self.words[0] >> 32) as u32);
+        }
+        self
     }
 
     /// The id of the POSIX timer that sent this.

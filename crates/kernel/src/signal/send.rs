@@ -91,6 +91,7 @@ fn generate(
         _ => {}
     }
 
+    info = info.with_ids(|id| kernel.process_of(pid).view.show(id));
     let is_limited = timer.is_none() && (signal.is_real_time() || info.code < 0);
     let is_full = is_limited && !has_room(&kernel.tasks, pid);
     let Some(queue) = queue_of(&mut kernel.tasks, target) else { return Ok(false) };

@@ -63,7 +63,7 @@ fn is_handling(kernel: &Kernel, tid: Tid) -> bool {
 pub fn on_exit(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let is_passed_on = ends_of_bus_error(kernel, place, pid, status);
     let error = BusError { at: kernel.now, way: Way::EndedChild(status) };
-    let parent = kernel.process_of(pid).parent;
+    let parent = kernel.process_of(pid).guardian();
     let errors = &mut service(kernel, place).start.bus_errors;
     errors.remove(&pid);
     let has_its_own = matches!(errors.get(&parent), Some(BusError { way: Way::RaisedIn(_), .. }));

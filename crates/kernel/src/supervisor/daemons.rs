@@ -22,7 +22,9 @@ pub fn on_exit(kernel: &mut Kernel, exit: Exit, circumstances: &Circumstances) {
     // A parent that is killed might still have waited for its children.
     if !is_struck && matches!(status, Status::Exited(_)) && heir_of(&kernel.tasks, pid) == Pid::INIT
     {
-        for child in kernel.tasks.select(|child| child.parent == pid && child.history.fails_start) {
+        for child in
+            kernel.tasks.select(|child| child.guardian() == pid && child.history.fails_start)
+        {
             spoil_start(kernel, place, child);
         }
     }

@@ -14,7 +14,7 @@ pub fn of_caller(kernel: &mut Kernel, status: Status) -> Circumstances {
     let process = kernel.process();
     let (place, history) = (process.origin, &process.history);
     let (deeds, senders, collected) = (history.deeds, history.senders, history.collected());
-    let parent = process.parent.0;
+    let parent = process.guardian().0;
     let service = view(kernel, place).0;
     let (pid, Start { awaited, deferred, .. }) = (kernel.pid(), &service.start);
     let is_told =
@@ -77,6 +77,9 @@ pub fn record_last_seconds(kernel: &mut Kernel) {
 /// The caller has waited for the zombie `child`.
 pub fn on_collected(kernel: &mut Kernel, child: Pid) {
     let zombie = kernel.process_of(child);
+    if zombie.is_adopted {
+        return;
+    }
     let has_failed = zombie.life != Life::Zombie(Change::Exited(0));
     let (place, owner, started) = (zombie.origin, zombie.owner, zombie.started);
     kernel.process().history.note_collected(child, started);

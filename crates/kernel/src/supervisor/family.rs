@@ -32,7 +32,7 @@ pub fn survivors(kernel: &Kernel, place: u32) -> Vec<Pid> {
 pub fn left_by(kernel: &Kernel, place: u32, pid: Pid) -> Vec<Pid> {
     let mut others = survivors(kernel, place);
     others.retain(|&other| {
-        let parent = kernel.tasks.process(other).map(|process| process.parent);
+        let parent = kernel.tasks.process(other).map(|process| process.guardian());
         other != pid && [Some(pid), Some(Pid::INIT)].contains(&parent)
     });
     others

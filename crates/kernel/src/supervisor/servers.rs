@@ -58,7 +58,7 @@ pub fn on_probe_passed(kernel: &mut Kernel, place: u32) {
 }
 
 fn note_server(kernel: &mut Kernel, place: u32, pid: Pid, is_main: bool) {
-    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent);
+    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.guardian());
     let lineage = Vec::from_iter(core::iter::successors(Some(pid), parent));
     let start = &mut service(kernel, place).start;
     start.servers.extend(lineage);

@@ -50,7 +50,7 @@ pub fn note_untold(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
     let drops_request = matches!(status, Status::Signalled(signal) if asks_to_end(signal));
     if drops_request && view(kernel, place).0.is_to_end(kernel.now) {
         let has_execed = kernel.process_of(pid).has_execed;
-        let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
+        let children = kernel.tasks.select(|child| child.guardian() == pid && !child.is_zombie());
         let Start { untold, servers, .. } = &mut service(kernel, place).start;
         untold.extend(children.iter().filter(|child| has_execed || servers.contains(child)));
     }
@@ -60,7 +60,7 @@ pub fn note_untold(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
 /// may have died of the `signal` with no chance to. A later stage of a pipeline is told only after the earlier.
 fn pass_on(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit, signal: u8) {
     for orphan in family::left_by(kernel, place, pid) {
-        let is_child = kernel.process_of(orphan).parent == pid;
+        let is_child = kernel.process_of(orphan).guardian() == pid;
         let is_downstream = family::is_downstream(kernel, orphan);
         let is_asked = family::is_asked_to_end(kernel, orphan);
         let start = &mut service(kernel, place).start;

@@ -210,7 +210,7 @@ fn capget(kernel: &mut Kernel, header: UserPtr<u32>, into: UserPtr<Halves>) -> S
 
 fn capset(kernel: &mut Kernel, header: UserPtr<u32>, from: UserPtr<Halves>) -> SyscallResult {
     let halves = read_version(kernel, header)?.ok_or(Errno::EINVAL)?;
-    let is_own = [0, kernel.tid().0].contains(&kernel.user.read(header.at(1))?);
+    let is_own = [0, kernel.view().show(kernel.tid().0)].contains(&kernel.user.read(header.at(1))?);
     let halves = kernel.user.read_array(from, halves)?;
     let [effective, permitted, inheritable] = [0, 1, 2].map(|set| {
         halves.iter().rev().fold(0, |bits, half| bits << 32 | u64::from(half[set]))

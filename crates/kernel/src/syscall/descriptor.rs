@@ -182,7 +182,7 @@ fn control_owner(kernel: &mut Kernel, file: FileId, command: u32, argument: u64)
         Some(Recipient::Group(group)) => [F_OWNER_PGRP, group.0],
         None => [F_OWNER_TID, 0],
     };
-    let number = argument as i32;
+    let (id, number) = (kernel.view().show(id), argument as i32);
     match command {
         F_GETOWN => {
             return Ok(if kind == F_OWNER_PGRP { u64::from(id).wrapping_neg() } else { id.into() });
@@ -201,13 +201,14 @@ fn control_owner(kernel: &mut Kernel, file: FileId, command: u32, argument: u64)
 }
 
 fn set_recipient(kernel: &mut Kernel, file: FileId, [kind, id]: [u32; 2]) -> Result<(), Errno> {
+    let (is_thread, id) = (kernel.find_thread(id as i32).is_ok(), kernel.view().find(id));
     let recipient = match kind {
         F_OWNER_TID => Recipient::Thread(Tid(id)),
         F_OWNER_PID => Recipient::Process(Pid(id)),
         F_OWNER_PGRP => Recipient::Group(Pid(id)),
         _ => return Err(Errno::EINVAL),
     };
-    let exists = kernel.find_thread(id as i32).is_ok()
+    let exists = is_thread
         || kernel.tasks.processes().any(|(pid, process)| pid.0 == id || process.group.0 == id);
     if id != 0 && !exists {
         return Err(Errno::ESRCH);

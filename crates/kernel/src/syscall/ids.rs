@@ -21,16 +21,21 @@ syscalls![
     kcmp
 ];
 
+/// Returns the host's `id` as the caller knows it.
+pub(super) fn shown(id: u32, kernel: &Kernel) -> SyscallResult {
+    Ok(kernel.view().show(id).into())
+}
+
 fn getpid(kernel: &mut Kernel) -> SyscallResult {
-    Ok(kernel.pid().0.into())
+    shown(kernel.pid().0, kernel)
 }
 
 fn gettid(kernel: &mut Kernel) -> SyscallResult {
-    Ok(kernel.tid().0.into())
+    shown(kernel.tid().0, kernel)
 }
 
 fn getppid(kernel: &mut Kernel) -> SyscallResult {
-    Ok(kernel.process().parent.0.into())
+    shown(kernel.process().parent.0, kernel)
 }
 
 fn getpgrp(kernel: &mut Kernel) -> SyscallResult {
@@ -39,12 +44,12 @@ fn getpgrp(kernel: &mut Kernel) -> SyscallResult {
 
 fn getpgid(kernel: &mut Kernel, id: i32) -> SyscallResult {
     let pid = kernel.find_process(id)?;
-    Ok(kernel.process_of(pid).group.0.into())
+    shown(kernel.process_of(pid).group.0, kernel)
 }
 
 fn getsid(kernel: &mut Kernel, id: i32) -> SyscallResult {
     let pid = kernel.find_process(id)?;
-    Ok(kernel.process_of(pid).session.0.into())
+    shown(kernel.process_of(pid).session.0, kernel)
 }
 
 fn setpgid(kernel: &mut Kernel, id: i32, group: i32) -> SyscallResult {
@@ -53,11 +58,12 @@ fn setpgid(kernel: &mut Kernel, id: i32, group: i32) -> SyscallResult {
     }
     let (caller, session) = (kernel.pid(), kernel.process().session);
     let pid = kernel.find_process(id)?;
-    let group = if group == 0 { pid } else { Pid(group as u32) };
+    let group = if group == 0 { pid } else { Pid(kernel.view().find(group as u32)) };
+    let is_thread = id != 0 && pid.0 != kernel.view().find(id as u32);
     let members = kernel.tasks.select(|it| it.group == group && it.session == session);
     let process = kernel.process_of(pid);
     let refusal = match pid == caller {
-        _ if id != 0 && pid.0 != id as u32 => Errno::EINVAL,
+        _ if is_thread => Errno::EINVAL,
         false if process.parent != caller => Errno::ESRCH,
         false if process.session != session => Errno::EPERM,
         false if process.has_execed => Errno::EACCES,
@@ -77,14 +83,15 @@ fn setsid(kernel: &mut Kernel) -> SyscallResult {
     }
     let process = kernel.process();
     (process.group, process.session) = (pid, pid);
-    Ok(pid.0.into())
+    shown(pid.0, kernel)
 }
 
 fn pidfd_open(kernel: &mut Kernel, id: i32, flags: u32) -> SyscallResult {
-    if id <= 0 || flags & !linux::O_NONBLOCK != 0 || kernel.find_process(id)? != Pid(id as u32) {
+    let pid = Pid(kernel.view().find(id as u32));
+    if id <= 0 || flags & !linux::O_NONBLOCK != 0 || kernel.find_process(id)? != pid {
         return Err(Errno::EINVAL.into());
     }
-    PidFd::open(kernel, Pid(id as u32), flags)
+    PidFd::open(kernel, pid, flags)
 }
 
 fn pidfd_getfd(kernel: &mut Kernel, pidfd: Fd, fd: Fd, flags: u32) -> SyscallResult {

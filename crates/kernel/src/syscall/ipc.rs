@@ -115,10 +115,11 @@ fn semctl(kernel: &mut Kernel, id: i32, index: i32, command: i32, argument: u64)
             semaphores::status(kernel, id).and_then(|status| report(kernel, argument, status))
         }
         GETPID | GETVAL | GETNCNT | GETZCNT => {
+            let view = kernel.view().clone();
             let set = semaphores::read(kernel, id)?;
             let semaphore = set.semaphores.get(index).ok_or(Errno::EINVAL)?;
             Ok(match command {
-                GETPID => semaphore.last_user.into(),
+                GETPID => view.show(semaphore.last_user).into(),
                 GETVAL => semaphore.value.into(),
                 _ => set.count_waiters(index, command == GETZCNT) as u64,
             })

@@ -323,7 +323,7 @@ fn mincore(kernel: &mut Kernel, address: u64, length: usize, vector: UserPtr<u8>
     let mut vector = Buffer::new(vector, ((pages.end - pages.start) / PAGE_BYTES) as usize);
     for start in pages.clone().step_by(BYTES_AT_ONCE as usize) {
         let part = start..pages.end.min(start + BYTES_AT_ONCE);
-        let answers = kernel.spaces.memory_here().resident_pages(kernel.platform, part);
+        let answers = kernel.spaces.memory_here().resident_pages(Some(kernel.platform), part);
         vector.put(&kernel.user, &answers)?;
     }
     Ok(0)

@@ -49,7 +49,7 @@ fn clone(
         pidfd: tid_in_parent,
         tls,
     };
-    create(kernel, |_| checked(request))
+    create(kernel, |kernel| checked(kernel, request))
 }
 
 fn fork(kernel: &mut Kernel) -> SyscallResult {
@@ -107,10 +107,21 @@ fn read_request(kernel: &Kernel, arguments: UserPtr<CloneArgs>, bytes: usize) ->
         pidfd: given.pidfd,
         tls: given.tls,
     };
-    checked(request)
+    checked(kernel, request)
 }
 
-fn checked(request: Request) -> Result<Request> {
+/// Gives Linux's answer to a caller that may make no such namespaces. A host allows no user namespace.
+fn admit_namespaces(kernel: &Kernel, flags: u32) -> Result<(), Errno> {
+    if flags & linux::CLONE_NEWUSER != 0 {
+        Err(Errno::ENOSPC)
+    } else if flags & NAMESPACES != 0 {
+        kernel.credentials().require(linux::CAP_SYS_ADMIN)
+    } else {
+        Ok(())
+    }
+}
+
+fn checked(kernel: &Kernel, request: Request) -> Result<Request> {
     let has = |flag: u32| request.has(flag);
     let is_thread = has(linux::CLONE_THREAD);
     if (is_thread && !has(linux::CLONE_SIGHAND))
@@ -126,6 +137,7 @@ fn checked(request: Request) -> Result<Request> {
     if has(linux::CLONE_SETTLS) && request.tls >= USER_END {
         return Err(Errno::EPERM.into());
     }
+    admit_namespaces(kernel, request.flags as u32)?;
     if has(NAMESPACES) || request.has(linux::CLONE_INTO_CGROUP) {
         return Err(Error::unsupported("clone:namespaces", Errno::EINVAL));
     }
@@ -147,6 +159,7 @@ fn unshare(kernel: &mut Kernel, flags: u32) -> SyscallResult {
     {
         Err(Errno::EINVAL.into())
     } else if flags & NAMESPACES != 0 {
+        admit_namespaces(kernel, flags)?;
         Err(Error::unsupported("unshare:namespaces", Errno::EINVAL))
     } else if flags != 0 && !is_alone {
         Err(Error::unsupported("unshare:threads", Errno::EINVAL))
@@ -219,5 +232,5 @@ fn exit_group(kernel: &mut Kernel, code: i32) -> SyscallResult {
 
 fn set_tid_address(kernel: &mut Kernel, word: UserPtr<u32>) -> SyscallResult {
     kernel.thread().clear_on_exit = word;
-    Ok(kernel.tid().0.into())
+    super::ids::shown(kernel.tid().0, kernel)
 }

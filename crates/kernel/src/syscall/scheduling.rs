@@ -140,19 +140,20 @@ fn membarrier(kernel: &mut Kernel, command: u32, flags: u32, _cpu: i32) -> Sysca
 /// The threads that `PRIO_PROCESS`, `PRIO_PGRP` or `PRIO_USER` selects: at least one.
 fn select(kernel: &mut Kernel, which: i32, who: i32) -> Result<Vec<Tid>> {
     let (group, uid) = (kernel.process().group, kernel.credentials().uid.real);
-    let or_own = |own: u32| if who == 0 { own } else { who as u32 };
+    let (group, uid) = match who as u32 {
+        0 => (group, uid),
+        who => (Pid(kernel.view().find(who)), who),
+    };
     let group_of = |thread: &Thread| kernel.tasks.process(thread.pid).map(|process| process.group);
     let threads = kernel.tasks.threads();
     let tids: Vec<Tid> = match which as u32 {
         linux::PRIO_PROCESS => vec![kernel.find_thread_or_zombie(who)?],
-        linux::PRIO_PGRP => threads
-            .filter(|(_, it)| group_of(it) == Some(Pid(or_own(group.0))))
-            .map(|it| it.0)
-            .collect(),
-        linux::PRIO_USER => threads
-            .filter(|(_, it)| it.credentials.uid.real == or_own(uid))
-            .map(|it| it.0)
-            .collect(),
+        linux::PRIO_PGRP => {
+            threads.filter(|(_, it)| group_of(it) == Some(group)).map(|it| it.0).collect()
+        }
+        linux::PRIO_USER => {
+            threads.filter(|(_, it)| it.credentials.uid.real == uid).map(|it| it.0).collect()
+        }
         _ => return Err(Errno::EINVAL.into()),
     };
     if tids.is_empty() { Err(Errno::ESRCH.into()) } else { Ok(tids) }

@@ -82,7 +82,7 @@ fn add_filter(kernel: &mut Kernel, flags: u32, program: u64) -> SyscallResult {
         return if flags & SECCOMP_FILTER_FLAG_TSYNC_ESRCH != 0 {
             Err(Errno::ESRCH.into())
         } else {
-            Ok(tid.0.into())
+            super::ids::shown(tid.0, kernel)
         };
     }
     let has_no_new_privileges = kernel.credentials().has_no_new_privileges;

@@ -121,14 +121,16 @@ fn from_caller(kernel: &Kernel, number: i32, code: i32) -> Result<Message> {
 
 /// A program may pose as the kernel, or as `kill`, only to itself.
 fn from_memory(kernel: &Kernel, number: i32, info: UserPtr<Info>, to: u32) -> Result<Message> {
-    let info = kernel.user.read(info)?;
-    if (info.code >= 0 || info.code == SI_TKILL) && to != kernel.tid().0 {
+    let (info, view) = (kernel.user.read(info)?, kernel.view());
+    if (info.code >= 0 || info.code == SI_TKILL) && to != view.show(kernel.tid().0) {
         return Err(Errno::EPERM.into());
     }
-    Ok(Signal::optional(number)?.map(|signal| info.with_signal(signal)))
+    Ok(Signal::optional(number)?
+        .map(|signal| info.with_signal(signal).with_ids(|id| view.find(id))))
 }
 
-/// `target` is `pid` or one of its threads. Process 1 handles no signal, so those for it are dropped.
+/// `target` is `pid` or one of its threads. The host's process 1 handles no signal, so those for it are dropped.
+/// A container's gets none from within that it couldn't handle.
 fn send(kernel: &mut Kernel, pid: Pid, target: Target, message: Message) -> SyscallResult {
     let session = kernel.process().session;
     if !kernel.tasks.exists(pid) {
@@ -141,6 +143,9 @@ fn send(kernel: &mut Kernel, pid: Pid, target: Target, message: Message) -> Sysc
     if pid != kernel.pid() && !continues_job && !kernel.credentials().may_signal(&owner) {
         return Err(Errno::EPERM.into());
     }
+    let is_own_init = kernel.view().init() == Some(pid);
+    let message =
+        message.filter(|info| !(is_own_init && SignalSet::UNCATCHABLE.contains(info.signal())));
     message.map(|info| signal::send(kernel, target, info)).transpose()?;
     Ok(0)
 }
@@ -160,38 +165,22 @@ fn send_to_thread(
         return Err(Errno::EINVAL.into());
     }
     let pid = kernel.find_process(id)?;
-    if group.is_some_and(|group| group as u32 != pid.0) {
+    if group.is_some_and(|group| group as u32 != kernel.view().show(pid.0)) {
         return Err(Errno::ESRCH.into());
     }
-    send(kernel, pid, Target::Thread(Tid(id as u32)), message)
-}
-
-/// Returns the process that the caller's container would know as 1.
-fn containers_init(kernel: &mut Kernel) -> Option<Pid> {
-    let origin = kernel.process().origin;
-    kernel
-        .tasks
-        .select(|process| {
-            process.origin == origin && process.signals.is_init && !process.is_zombie()
-        })
-        .pop()
+    send(kernel, pid, Target::Thread(Tid(kernel.view().find(id as u32))), message)
 }
 
 fn kill(kernel: &mut Kernel, id: i32, number: i32) -> SyscallResult {
     let message = from_caller(kernel, number, SI_USER as i32)?;
     let group = match id {
-        1 if let Some(init) = containers_init(kernel) => {
-            let can_be_caught =
-                |info: &Info| ![Signal::SIGKILL, Signal::SIGSTOP].contains(&info.signal());
-            return send(kernel, init, Target::Process(init), message.filter(can_be_caught));
-        }
         1.. => return send_to_process(kernel, id, message),
         0 => Some(kernel.process().group),
         -1 => None,
-        _ => Some(Pid(id.unsigned_abs())),
+        _ => Some(Pid(kernel.view().find(id.unsigned_abs()))),
     };
     let mut pids = kernel.tasks.select(|process| group.is_none_or(|group| process.group == group));
-    pids.retain(|&pid| group.is_some() || pid != kernel.pid());
+    pids.retain(|&pid| group.is_some() || pid != kernel.pid() && kernel.view().show(pid.0) > 1);
     let outcomes = pids.into_iter().map(|pid| send(kernel, pid, Target::Process(pid), message));
     outcomes.fold(Err(Errno::ESRCH.into()), Result::or)
 }
@@ -238,7 +227,7 @@ fn pidfd_send_signal(
     let message = match kernel.user.read_optional(info)? {
         None => from_caller(kernel, number, SI_USER as i32)?,
         Some(given) if given.number() != number => return Err(Errno::EINVAL.into()),
-        Some(_) => from_memory(kernel, number, info, pid.0)?,
+        Some(_) => from_memory(kernel, number, info, kernel.view().show(pid.0))?,
     };
     send(kernel, pid, Target::Process(pid), message)
 }
@@ -247,7 +236,8 @@ fn pidfd_send_signal(
 fn process_dir(kernel: &mut Kernel, fd: Fd) -> Option<Pid> {
     let file = kernel.file(fd).ok()?;
     let path = kernel.files[file].dentry.as_ref()?.path();
-    core::str::from_utf8(path.strip_prefix(b"/proc/")?).ok()?.parse().ok().map(Pid)
+    let id = core::str::from_utf8(path.strip_prefix(b"/proc/")?).ok()?.parse().ok()?;
+    Some(Pid(kernel.view().find(id)))
 }
 
 fn pause(_: &mut Kernel) -> SyscallResult {

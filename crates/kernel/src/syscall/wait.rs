@@ -68,22 +68,23 @@ fn wait4(
     options: u32,
     usage: UserPtr<RUsage>,
 ) -> SyscallResult {
+    let named = kernel.view().find(id.unsigned_abs());
     let which = match id {
         _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL.into()),
         _ if id == i32::MIN => return Err(Errno::ESRCH.into()),
         -1 => Which::Any,
         0 => Which::OwnGroup,
-        ..=-2 => Which::Group(Pid(id.unsigned_abs())),
-        1.. => Which::Process(Pid(id as u32)),
+        ..=-2 => Which::Group(Pid(named)),
+        1.. => Which::Process(Pid(named)),
     };
-    if inspect::take_news(kernel, Tid(id as u32)) {
+    if id > 0 && inspect::take_news(kernel, Tid(named)) {
         kernel.user.write_optional(status, &Change::Stopped(Signal::SIGSTOP).status_word())?;
         return Ok(id as u64);
     }
     let Some(report) = wait(kernel, which, options | WEXITED)? else { return Ok(0) };
     kernel.user.write_optional(status, &report.change.status_word())?;
     kernel.user.write_optional(usage, &report.usage)?;
-    Ok(report.pid.0.into())
+    super::ids::shown(report.pid.0, kernel)
 }
 
 fn waitid(
@@ -99,12 +100,12 @@ fn waitid(
     {
         return Err(Errno::EINVAL.into());
     }
-    let mut is_nonblocking = false;
+    let (named, mut is_nonblocking) = (kernel.view().find(id as u32), false);
     let which = match (kind as u32, id) {
         (linux::P_ALL, _) => Which::Any,
-        (linux::P_PID, 1..) => Which::Process(Pid(id as u32)),
+        (linux::P_PID, 1..) => Which::Process(Pid(named)),
         (linux::P_PGID, 0) => Which::OwnGroup,
-        (linux::P_PGID, 1..) => Which::Group(Pid(id as u32)),
+        (linux::P_PGID, 1..) => Which::Group(Pid(named)),
         (linux::P_PIDFD, 0..) => {
             let file = kernel.file(Fd(id))?;
             is_nonblocking = kernel.files[file].is_nonblocking() && !kernel.call().has_blocked;
@@ -182,6 +183,7 @@ fn collect(kernel: &mut Kernel, pid: Pid, change: Change, options: u32) -> Child
     let mut used = usage::of_process(kernel, pid);
     used += kernel.process_of(pid).children;
     let info = Info::from_child(kernel, pid, change, Signal::SIGCHLD);
+    let info = info.with_ids(|id| kernel.view().show(id));
     if options & WNOWAIT == 0 {
         kernel.process_of(pid).unreported = None;
         if kernel.process_of(pid).is_zombie() {

@@ -47,7 +47,7 @@ impl Clock {
 
     /// A negative id holds the complement of a task's id, and a bit that marks a thread.
     fn of_task(kernel: &Kernel, id: i32) -> Option<Self> {
-        let task = !(id >> 3) as u32;
+        let task = kernel.view().find(!(id >> 3) as u32);
         if id & 4 != 0 {
             let tid = if task == 0 { kernel.tid() } else { Tid(task) };
             (kernel.tasks.thread(tid)?.pid == kernel.pid()).then_some(Self::ThreadCpu(tid))

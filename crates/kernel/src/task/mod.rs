@@ -2,7 +2,7 @@
 //!
 //! A [`Thread`] is what Linux attaches to the scheduler's saved registers; a [`Process`] is what
 //! its threads share. Process 1 is built in (`init.rs`): it is the parent of what the
-//! scenario starts and of orphans, and it reaps them at once.
+//! scenario starts and of orphans, and it reaps them at once. A container may have a process 1 of its own (`namespace.rs`).
 
 mod clocks;
 mod credentials;
@@ -12,6 +12,7 @@ mod history;
 mod init;
 pub mod keyrings;
 mod limits;
+mod namespace;
 mod process;
 pub mod rseq;
 pub mod seccomp;
@@ -26,6 +27,7 @@ pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
 pub use history::{History, InstalledProgram};
 pub use limits::{Limit, Limits};
+pub use namespace::View;
 pub use process::{Change, InputRead, Life, Notes, Owner, Process};
 pub use thread::{Inspection, Name, Scheduling, Thread};
 pub use usage::Usage;
@@ -239,7 +241,7 @@ impl Kernel {
         self.process().credentials = self.thread().credentials.clone();
     }
 
-    /// Returns the process that the caller would know as process 1, if the host has an image.
+    /// Returns the command for which the host's process 1 stands to the caller, if the host has an image.
     pub(crate) fn containers_command(&self) -> Option<Pid> {
         let own = self.tasks.process(self.pid()).map(|process| process.origin);
         let started =
@@ -289,21 +291,22 @@ impl Kernel {
 
     /// The thread that a call names, where 0 is the caller.
     pub(crate) fn find_thread(&self, id: i32) -> Result<Tid, Errno> {
-        let tid = if id == 0 { self.tid() } else { Tid(id as u32) };
+        let tid = if id == 0 { self.tid() } else { Tid(self.view().find(id as u32)) };
         (tid == Tid::INIT || self.tasks.thread(tid).is_some()).then_some(tid).ok_or(Errno::ESRCH)
     }
 
     /// The same for the calls on scheduling, which find a main thread that has ended too.
     pub(crate) fn find_thread_or_zombie(&self, id: i32) -> Result<Tid, Errno> {
-        let tid = Tid(id as u32);
+        let tid = Tid(self.view().find(id as u32));
         self.find_thread(id)
             .or_else(|gone| self.tasks.thread_or_zombie(tid).map(|_| tid).ok_or(gone))
     }
 
     /// The process that a call names, by its own id or a thread's, where 0 is the caller's.
     pub(crate) fn find_process(&self, id: i32) -> Result<Pid, Errno> {
-        match self.tasks.exists(Pid(id as u32)) {
-            true => Ok(Pid(id as u32)),
+        let pid = Pid(self.view().find(id as u32));
+        match self.tasks.exists(pid) {
+            true => Ok(pid),
             false => self.tasks.thread(self.find_thread(id)?).map(|it| it.pid).ok_or(Errno::ESRCH),
         }
     }

@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general as linux;
 
-use super::{Credentials, Descriptors, History, Limits, Thread};
+use super::{Credentials, Descriptors, History, Limits, Thread, View};
 use crate::prelude::*;
 use crate::signal::timer::Timers;
 use crate::signal::{ProcessSignals, Signal};
@@ -26,6 +26,9 @@ pub struct Process {
 
     pub parent: Pid,
     pub parent_thread: Tid,
+    /// Its parent is its container's process 1 only because it is an orphan.
+    pub is_adopted: bool,
+    pub view: View,
     pub group: Pid,
     pub session: Pid,
     /// The place in the plan of the process from which this one descends.
@@ -150,6 +153,8 @@ impl Process {
             credentials,
             parent: Pid::INIT,
             parent_thread: Tid(Pid::INIT.0),
+            is_adopted: false,
+            view: View::default(),
             group: Pid::first_group(
                 kernel.plan.processes.get(origin as usize).map_or(0, |plan| plan.rank),
             ),
@@ -188,6 +193,12 @@ impl Process {
             personality: 0,
             barriers: 0,
         }
+    }
+
+    /// Returns the process that answers for it. To reap an orphan is not to answer for it, so for one that a container's
+    /// process 1 has adopted, that is the host's.
+    pub fn guardian(&self) -> Pid {
+        if self.is_adopted { Pid::INIT } else { self.parent }
     }
 
     pub fn descriptor_limit(&self) -> usize {

@@ -13,7 +13,7 @@ pub struct Container {
     pub probes: Vec<ContainerProbe>,
     /// Commands from outside run in it, unless they name another.
     pub is_main: bool,
-    /// Its command is process 1 to signals.
+    /// Its command is process 1 of a namespace of ids.
     pub is_init: bool,
     /// The run stops once it has written more, since it then might have been killed.
     pub memory_limit_bytes: Option<u64>,

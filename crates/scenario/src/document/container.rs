@@ -17,7 +17,7 @@ pub struct Container {
     pub probes: Vec<Located<Probe>>,
     /// A shell and an order's command run in it, in place of the host's first process.
     pub main: Option<bool>,
-    /// As process 1, its command ignores signals that it doesn't handle, and gets those that are sent to 1.
+    /// Its command is process 1 of a new namespace of ids. It adopts orphans, and ignores signals that it doesn't handle.
     pub pid_1: Option<bool>,
     /// Its control group shows this. The run stops with `MemoryLimit` once its processes have written to more.
     pub memory_limit: Option<Size>,

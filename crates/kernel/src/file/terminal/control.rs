@@ -62,11 +62,15 @@ impl Terminal {
                 return answer(
                     &kernel.user,
                     argument,
-                    control.map_or(0, |control| control.foreground.0),
+                    kernel.view().show(control.map_or(0, |control| control.foreground.0)),
                 );
             }
             TIOCGSID => {
-                return answer(&kernel.user, argument, control.ok_or(Errno::ENOTTY)?.session.0);
+                return answer(
+                    &kernel.user,
+                    argument,
+                    kernel.view().show(control.ok_or(Errno::ENOTTY)?.session.0),
+                );
             }
             TIOCGPTPEER => return self.open_peer(kernel, argument as u32),
             TIOCSPTLCK => self.is_locked.set(number_at(&kernel.user, argument)? != 0),
@@ -108,8 +112,12 @@ impl Terminal {
                     self.discipline.borrow().input_bytes() as u32,
                 );
             }
-            (TIOCGPGRP, _) => return answer(&kernel.user, argument, control?.foreground.0),
-            (TIOCGSID, _) => return answer(&kernel.user, argument, control?.session.0),
+            (TIOCGPGRP, _) => {
+                return answer(&kernel.user, argument, kernel.view().show(control?.foreground.0));
+            }
+            (TIOCGSID, _) => {
+                return answer(&kernel.user, argument, kernel.view().show(control?.session.0));
+            }
             (
                 TIOCGPTN | TIOCGPTLCK | TIOCSPTLCK | TIOCPKT | TIOCGPKT | TIOCSIG | TIOCGPTPEER,
                 _,

@@ -81,7 +81,7 @@ impl Terminal {
 
     pub(super) fn set_foreground(&self, kernel: &mut Kernel, group: i32) -> Result<(), Errno> {
         let session = self.callers_control(kernel.process()).ok_or(Errno::ENOTTY)?.session;
-        let foreground = Pid(u32::try_from(group).map_err(|_| Errno::EINVAL)?);
+        let foreground = Pid(kernel.view().find(u32::try_from(group).map_err(|_| Errno::EINVAL)?));
         let member = kernel
             .tasks
             .processes()

@@ -108,7 +108,8 @@ impl Netlink {
     /// The socket's port. If it has none, it gets the caller's pid, or else a negative number.
     fn port(&self, kernel: &mut Kernel) -> u32 {
         if self.port.get() == 0 {
-            let mut choices = [kernel.pid().0].into_iter().chain((1..=-4096_i32 as u32).rev());
+            let pid = kernel.view().show(kernel.pid().0);
+            let mut choices = [pid].into_iter().chain((1..=-4096_i32 as u32).rev());
             let port = choices.find(|&port| self.claim(&mut kernel.sockets, port));
             self.port.set(port.expect("a port is free"));
         }

@@ -83,7 +83,9 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
         SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW => timeout(socket.waiting.get().receive_timeout),
         SO_LINGER => bytes_of([stored(SO_LINGER), stored(LINGER_SECONDS)]),
         SO_PEERNAME => socket.endpoint.peer_name(kernel)?.to_vec(),
-        SO_PEERCRED => bytes_of(unix::peer_credentials(&kernel.sockets, socket.channel)),
+        SO_PEERCRED => bytes_of(
+            unix::peer_credentials(&kernel.sockets, socket.channel).shown_in(kernel.view()),
+        ),
         SO_PEERGROUPS => unix::peer_groups(&kernel.sockets, socket.channel)?.as_bytes().to_vec(),
         SO_BINDTOIFINDEX => bytes_of(bound_device(kernel, socket)),
         SO_BINDTODEVICE => interfaces::with_index(kernel, bound_device(kernel, socket))

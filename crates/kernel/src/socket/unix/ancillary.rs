@@ -5,6 +5,7 @@ use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
 
 use crate::prelude::*;
 use crate::socket::{Incoming, MessageFlags, control};
+use crate::task::View;
 
 /// Linux's `SCM_MAX_FD`.
 const MAX_FILES: usize = 253;
@@ -23,8 +24,13 @@ impl Credentials {
     /// Of a message that was sent while neither end asked for them.
     pub const UNKNOWN: Self = Self { pid: 0, uid: 65_534, gid: 65_534 };
 
+    pub fn shown_in(self, view: &View) -> Self {
+        Self { pid: view.show(self.pid), ..self }
+    }
+
     /// Only the privileged may claim to be what they aren't.
-    fn check(self, kernel: &Kernel) -> Result<Self, Errno> {
+    fn check(mut self, kernel: &Kernel) -> Result<Self, Errno> {
+        self.pid = kernel.view().find(self.pid);
         let is_own_pid = self.pid == kernel.pid().0;
         let own = kernel.credentials();
         if !((is_own_pid || own.can(CAP_SYS_ADMIN))

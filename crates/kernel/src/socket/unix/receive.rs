@@ -116,7 +116,7 @@ fn tell(
     files: &[FileId],
 ) {
     if let Some(sender) = sender {
-        incoming.control.put(SOL_SOCKET, SCM_CREDENTIALS, &sender);
+        incoming.control.put(SOL_SOCKET, SCM_CREDENTIALS, &sender.shown_in(kernel.view()));
     }
     ancillary::install(kernel, files, incoming);
 }

@@ -121,9 +121,6 @@ pub fn on_start(kernel: &mut Kernel, place: u32) {
         has_passed: false,
     };
     let probers = plan.probes.iter().map(|probe| new(probe.rules)).collect();
-    if let Some(pid) = view(kernel, place).0.pid().filter(|_| plan.is_init) {
-        kernel.process_of(pid).signals.is_init = true;
-    }
     stop_probing(kernel, place, |_| true);
     watch(kernel, place).probers = probers;
     watch(kernel, place).owed_signal = None;

@@ -169,7 +169,7 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
         unflushed::update(kernel);
         unflushed::record(kernel, |(other, _)| other == process);
     }
-    let is_child = kernel.process().parent != Pid::INIT;
+    let is_child = kernel.process().guardian() != Pid::INIT;
     let (service, plan) = service::view(kernel, place);
     let is_plain = status == Status::Exited(0)
         && (is_child || plan.expects(status) && service.start.disk_error.is_none());

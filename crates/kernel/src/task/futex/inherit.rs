@@ -11,7 +11,7 @@ use crate::time::Deadline;
 pub fn lock(kernel: &mut Kernel, word: Word, deadline: Option<Deadline>) -> SyscallResult {
     let (tid, has_blocked) = (kernel.tid(), kernel.call().has_blocked);
     let value = word.read_to_update(&kernel.user)?;
-    let owner = Tid(value & FUTEX_TID_MASK);
+    let owner = Tid(kernel.view().find(value & FUTEX_TID_MASK));
     if owner == tid {
         return Err(Errno::EDEADLK.into());
     }
@@ -31,7 +31,7 @@ pub fn lock(kernel: &mut Kernel, word: Word, deadline: Option<Deadline>) -> Sysc
 }
 
 pub fn unlock(kernel: &mut Kernel, word: Word) -> SyscallResult {
-    if kernel.user.read(word.pointer)? & FUTEX_TID_MASK != kernel.tid().0 {
+    if kernel.user.read(word.pointer)? & FUTEX_TID_MASK != kernel.view().show(kernel.tid().0) {
         return Err(Errno::EPERM.into());
     }
     match first_waiter(&kernel.tasks, word.key, |_| true) {
@@ -100,10 +100,9 @@ fn hand_over(kernel: &mut Kernel, word: Word, tid: Tid, died: u32) -> Result<()>
 }
 
 fn give(kernel: &mut Kernel, word: Word, tid: Tid, died: u32) -> Result<()> {
+    let id = kernel.view().show(tid.0);
     let has_others = waiters(&kernel.tasks, word.key).any(|(_, waiter, _)| waiter != tid);
-    kernel
-        .user
-        .write(word.pointer, &(tid.0 | died | if has_others { FUTEX_WAITERS } else { 0 }))?;
+    kernel.user.write(word.pointer, &(id | died | if has_others { FUTEX_WAITERS } else { 0 }))?;
     dequeue(kernel, tid);
     Ok(())
 }

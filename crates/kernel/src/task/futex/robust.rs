@@ -39,7 +39,7 @@ fn walk(kernel: &mut Kernel, tid: Tid, list: UserPtr<Head>) -> Result<(), BadAdd
 fn release(kernel: &mut Kernel, tid: Tid, head: &Head, entry: u64) -> Result<(), BadAddress> {
     let word: UserPtr<u32> = UserPtr::new((entry & !1).wrapping_add(head.word_offset));
     let value = kernel.user.read(word)?;
-    let is_held = value & FUTEX_TID_MASK == tid.0;
+    let is_held = value & FUTEX_TID_MASK == kernel.view().show(tid.0);
     if is_held {
         kernel.user.write(word, &(value & FUTEX_WAITERS | FUTEX_OWNER_DIED))?;
     }

@@ -141,6 +141,15 @@ int main(int argc, char **argv) {
         }
         check_table(start, pages, 1, 1);
         MUST(write(ends[1], "", 1));
+    } else if (!strcmp(part, "ancestors")) {
+        // Each process adds a table and forks at once, so nearly all pages are shared before they can be parked.
+        page *starts[24];
+        long count = 0;
+        for (; count < 24; count++) {
+            starts[count] = table(pages, count << 32 | 1);
+            if (MUST(fork())) return wait_for_child(), 0;
+        }
+        while (count--) check_table(starts[count], pages, count << 32 | 1, 1);
     } else if (!strcmp(part, "comb")) {
         page *start = table(pages, 2);
         check_table(start, pages, 2, 2);

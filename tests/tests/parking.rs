@@ -52,6 +52,12 @@ fn parked_pages_outlive_the_process_that_parked_them() {
     Bench::with_program("parked").run(&hosts(1, "heirs 200", "150 MiB"), "run", "").expect(0);
 }
 
+/// The tables take twice the budget.
+#[test]
+fn pages_that_forks_share_are_parked_when_no_others_are_left() {
+    Bench::with_program("parked").run(&hosts(1, "ancestors 8", "96 MiB"), "run", "").expect(0);
+}
+
 #[test]
 fn touching_every_other_parked_page_needs_no_more_mappings_than_linux_allows() {
     Bench::with_program("parked").run(&hosts(1, "comb 1024", "300 MiB"), "run", "").expect(0);

@@ -141,6 +141,11 @@ impl Census {
         }
     }
 
+    /// Whether the guest shares pages since a fork, besides those that all guests have.
+    pub(crate) fn has_forked(&self, guest: &Process) -> bool {
+        guest.shared_bytes > Some(self.common_bytes + FORKED_BYTES)
+    }
+
     /// The guest's share of the pages that are in no file.
     pub(crate) fn own_bytes(&self, guest: &Process) -> u64 {
         guest.private_bytes.saturating_sub(guest.shared_bytes.unwrap_or(self.common_bytes))

@@ -55,6 +55,8 @@ const MAX_STORE_FACTOR: u64 = 10;
 /// A snapshot whose pages can't be parked yet is still restored, by this share of the limit at a time.
 const LEAST_ALLOWANCE_SHARE: u64 = 32;
 const MAX_TRIES: u32 = 16;
+/// Two censuses of held guests that differ by this share of the limit show that some guest was still growing or exiting.
+const STEADY_SHARE: u64 = 256;
 /// The visits of `--disturb` take at most this share of one processor, and come no more often than this.
 const DISTURBED_SHARE: u32 = 4;
 const DISTURBED_PERIOD: Duration = Duration::from_millis(1);
@@ -352,16 +354,7 @@ impl Guard {
         self.census.read_engine();
         self.used_bytes = self.census.total_bytes() + self.hidden_bytes();
         self.park(limit)?;
-        // A guest may have grown after its visit and before it was held, so one failure proves nothing.
-        for _ in 0..MAX_TRIES {
-            if self.used_bytes <= limit.most_bytes {
-                break;
-            }
-            self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
-            if self.park(limit)? == 0 {
-                break;
-            }
-        }
+        self.park_until_within(limit)?;
         self.retry_bytes = match self.used_bytes > limit.start_bytes.midpoint(limit.goal_bytes()) {
             true => self.used_bytes.midpoint(limit.most_bytes),
             false => 0,
@@ -375,6 +368,42 @@ impl Guard {
             true => Err(self.out_of_memory(limit)),
             false => Ok(()),
         }
+    }
+
+    /// A guest may grow, fork or exit after its visit and before it is held. So a run is left above its limit only if
+    /// a census has found it there both before and after a try that parked nothing.
+    fn park_until_within(&mut self, limit: Limit) -> Result<(), Error> {
+        let mut was_in_vain = false;
+        for _ in 0..MAX_TRIES {
+            if self.used_bytes <= limit.most_bytes {
+                break;
+            }
+            let before_bytes = self.used_bytes;
+            self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
+            if was_in_vain
+                && self.used_bytes.abs_diff(before_bytes) < limit.most_bytes / STEADY_SHARE
+            {
+                break;
+            }
+            was_in_vain = self.park(limit)? == 0 && self.park_forks(limit)? == 0;
+        }
+        Ok(())
+    }
+
+    /// The last resort, for a process that has forked while the run was too large. Returns how many pages it has parked.
+    fn park_forks(&mut self, limit: Limit) -> Result<u64, Error> {
+        let Some((parking, group)) = &self.parking else { return Ok(0) };
+        if self.used_bytes <= limit.most_bytes
+            || parking.store_bytes() / MAX_STORE_FACTOR >= limit.most_bytes
+        {
+            return Ok(0);
+        }
+        parking.plan_for_forks(*group, &self.census);
+        parking.finish_round()?;
+        // What the visited processes share has changed, and only a new census asks that.
+        let pages = self.collect();
+        self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
+        Ok(pages)
     }
 
     /// Returns how many pages it has parked.

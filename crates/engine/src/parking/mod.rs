@@ -207,6 +207,13 @@ impl Parking {
         has_calls
     }
 
+    /// Begins a round that parks all pages of the processes that share some since a fork. No other round takes those.
+    pub fn plan_for_forks(&self, group: Pid, census: &Census) {
+        let forked = census.guests().filter(|(_, guest)| census.has_forked(guest));
+        let call = |pid| Call { part: Part::Process(pid), pids: vec![pid], choice: Choice::All };
+        self.pages.begin_round(group, forked.map(|(pid, _)| call(pid)).collect(), u64::MAX);
+    }
+
     pub fn is_round_over(&self) -> bool {
         self.pages.is_round_over()
     }

@@ -24,6 +24,9 @@ pub enum Choice {
     Cold {
         stay_ms: u32,
     },
+    /// All pages, even those that the process shares since a fork. Such a page frees memory only once every process that
+    /// has it has parked it, and comes back as a copy for each.
+    All,
     Random,
     Nothing,
 }
@@ -71,7 +74,7 @@ impl ParkedPages {
         // A machine that hides these files gets no page parked, and the run then says what it needed.
         let Resident { mut pages, mappings } = match is_heap {
             true => resident::heap(pid, place, papers.heap_bytes),
-            false => resident::private(pid, place, choice == Choice::Random),
+            false => resident::private(pid, place, matches!(choice, Choice::All | Choice::Random)),
         }
         .unwrap_or_default();
         // A process that waits on a doorbell in a parked page of the heap has Linux fill the hole.
@@ -146,6 +149,7 @@ impl ParkedPages {
                 pages.drain(..fastrand::usize(..=pages.len().saturating_sub(MAX_RANDOM_PAGES)));
                 pages.truncate(MAX_RANDOM_PAGES);
             }
+            Choice::All => {}
             Choice::Nothing => pages.clear(),
         }
     }

@@ -395,6 +395,18 @@ fn an_instruction_that_the_decoder_refuses_is_refused_at_a_later_entry_too() {
     ended.expect(3).says("an invalid instruction with many prefixes");
 }
 
+/// The loop makes 65,536 rounds before it may rest, and a real signal in each would take seconds.
+#[test]
+fn generated_code_goes_on_in_the_cache_after_an_emulated_instruction() {
+    let bench = Bench::with_program("emulated_spin");
+    for instruction in ["rcpps", "fsin", "xgetbv"] {
+        bench.run(&alone("./emulated_spin", instruction), instruction, "").expect(0);
+        assert_eq!(bench.output(instruction, "host", "stdout"), "saw the flag\n");
+        let stats = bench.json(&format!("{instruction}/stats.json"));
+        assert!(stats["faults"].as_u64().unwrap() < 5000, "{instruction}: {stats}");
+    }
+}
+
 #[test]
 fn xgetbv_with_a_prefix_is_invalid() {
     assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "xgetbv"), "4 4 4 4 4 ");

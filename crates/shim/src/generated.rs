@@ -150,18 +150,23 @@ pub fn stay_after_call() {
     #[cold]
     fn stay() {
         this().calls_to_stay.update(|calls| calls - 1);
-        this().stays.update(|stays| Stays { blocks_left: 0, declined_at: None, ..stays });
-        let is_stepped = counted::registers().flags & TRAP_FLAG != 0
-            || debug::is_stepping()
-            || this().is_entry_stepped.get();
-        let is_outside = this().has_code_cache.get() && !this().is_translated.get();
-        if is_outside && !is_stepped && !has_late_ticks() {
-            counted::start_translating();
-            counted::translator().start_lean_slice();
-        }
+        go_on_in_cache();
     }
     if this().calls_to_stay.get() != 0 {
         stay();
+    }
+}
+
+/// The guest in the frame comes back from the kernel, and is spared the fault with which a stay begins.
+fn go_on_in_cache() {
+    this().stays.update(|stays| Stays { blocks_left: 0, declined_at: None, ..stays });
+    let is_stepped = counted::registers().flags & TRAP_FLAG != 0
+        || debug::is_stepping()
+        || this().is_entry_stepped.get();
+    let is_outside = this().has_code_cache.get() && !this().is_translated.get();
+    if is_outside && !is_stepped && !has_late_ticks() {
+        counted::start_translating();
+        counted::translator().start_lean_slice();
     }
 }
 
@@ -245,7 +250,10 @@ pub fn serve(stop: Stop) {
         _ if !may_be_generated() => run_natively(),
         Stop::Emulated | Stop::BadTarget if !stepper::is_generated(registers.rip) => run_natively(),
         Stop::Emulated | Stop::BadTarget => {
-            host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT))
+            host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT));
+            if host::kernel().is_generated(counted::registers().rip) {
+                go_on_in_cache();
+            }
         }
         Stop::LongInvalid => host::serve_cold(cause::LONG_INVALID),
         Stop::NotExecutable { address } if host::kernel().is_generated(registers.rip) => {

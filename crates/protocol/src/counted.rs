@@ -110,6 +110,14 @@ pub struct WorkQuestion {
     pub until: Instant,
 }
 
+/// CPU time of one process that no tick has stood for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnseenTime {
+    /// The process had it at this time of its host's, or later.
+    pub since: Instant,
+    pub most: Span,
+}
+
 /// The point from which a host is counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Onset {

@@ -73,7 +73,7 @@ pub fn count_suspicious_ticks() {
 }
 
 /// The most real time that one tick stands for.
-fn longest_tick() -> Span {
+pub fn longest_tick() -> Span {
     watchdog::TICK.max(doorbell::control_block().setup.jiffy)
 }
 
@@ -98,6 +98,7 @@ pub fn report_ticks() {
     let missed = if ticks > 0 { missed_ticks::take() } else { 0 };
     missed_ticks::report_blindness();
     if ticks > 0 {
+        missed_ticks::note_look();
         let is_suspicious = host::kernel().suspect(ticks + missed, longest_tick());
         this().meter.is_on.update(|is_on| is_on || is_suspicious);
     }

@@ -4,18 +4,21 @@
 //! keeps step with that, a process would get no ticks, and they would be no bound of its work. So each tick
 //! compares that account with the exact one, and so does each of the engine's beats (`engine/src/beats.rs`).
 //!
-//! An engine that is stopped gives no beats. A look that finds too much unseen time has the run begin again, and
-//! each process takes a last look, at its own end or at the run's.
+//! An engine that is stopped gives no beats. A look that finds so much unseen time that it could hide a limit has
+//! the run begin again, and each process takes a last look, at its own end or at the run's.
 
 use alloc::vec::Vec;
+use core::cell::Cell;
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicBool, AtomicI64};
+use core::sync::atomic::{AtomicI64, AtomicU32};
 
 use linux_raw_sys::general::CLOCK_THREAD_CPUTIME_ID;
+use tidelock_protocol::Instant;
+use tidelock_protocol::counted::UnseenTime;
 
 use crate::linux::clock_ns;
 use crate::process::{host, space, this};
-use crate::{host, mailbox, pack, watchdog};
+use crate::{host, mailbox, meter, pack, watchdog};
 
 /// The calling thread's `CPUCLOCK_PROF`: its user and system time, as Linux has charged them. The watchdog's timer runs on it.
 pub const CHARGED_CLOCK: i32 = -4;
@@ -23,10 +26,14 @@ pub const CHARGED_CLOCK: i32 = -4;
 const TOO_MANY_MISSED: i64 = 12;
 /// That many ticks last for at least so many beats.
 const BEATS_IN_TOO_MANY: u32 = 3;
+/// A stretch that has had no tick may still have had a part of one at each end, and a part of one that was missed.
+const PARTS_OF_TICKS: u64 = 3;
 
 pub struct MissedTicks {
-    /// A look has found [`TOO_MANY_MISSED`], and the kernel has yet to be told.
-    was_blind: AtomicBool,
+    /// The ticks of the looks that have found [`TOO_MANY_MISSED`], of which the kernel has yet to be told.
+    blind_ticks: AtomicU32,
+    /// The host's time at the last look of which it has been told.
+    told_at: Cell<Instant>,
     /// The lead of the exact clock over the charged one that has been made up for.
     lead_ns: AtomicI64,
     /// When the last tick was due, on the [`CHARGED_CLOCK`].
@@ -36,7 +43,8 @@ pub struct MissedTicks {
 impl MissedTicks {
     pub const fn new() -> Self {
         Self {
-            was_blind: AtomicBool::new(false),
+            blind_ticks: AtomicU32::new(0),
+            told_at: Cell::new(Instant::ZERO),
             lead_ns: AtomicI64::new(0),
             last_due_ns: AtomicI64::new(0),
         }
@@ -61,6 +69,7 @@ pub fn heed_beats() {
         watchdog::heed_interruption();
         watchdog::postpone(0, take());
         report_blindness();
+        note_look();
     }
     let beats = mailbox::beats();
     if space().beats.get() != beats {
@@ -83,7 +92,9 @@ pub fn take() -> u32 {
     let known = state().lead_ns.load(Relaxed).min(lead);
     let missed = (lead - known) / tick;
     state().lead_ns.store(known + missed * tick, Relaxed);
-    state().was_blind.fetch_or(missed >= TOO_MANY_MISSED, Relaxed);
+    if missed >= TOO_MANY_MISSED {
+        state().blind_ticks.fetch_add(missed as u32, Relaxed);
+    }
     missed as u32
 }
 
@@ -98,9 +109,20 @@ pub fn leaving_out(work: impl FnOnce()) {
 /// Doesn't return if the ticks have failed to bound some work of this process that matters.
 pub fn report_blindness() {
     // A packed host is run again alone, and judged there.
-    if state().was_blind.swap(false, Relaxed) && !pack::is_packed() {
+    if could_hide_limit(state().blind_ticks.swap(0, Relaxed)) && !pack::is_packed() {
         host::kernel().distrust_ticks();
     }
+}
+
+/// All that has been missed so far has been [taken](take) and [reported](report_blindness).
+pub fn note_look() {
+    state().told_at.set(host::kernel().now());
+}
+
+fn could_hide_limit(blind_ticks: u32) -> bool {
+    let most = watchdog::TICK * u64::from(blind_ticks) + meter::longest_tick() * PARTS_OF_TICKS;
+    blind_ticks > 0
+        && host::kernel().could_hide_limit(UnseenTime { since: state().told_at.get(), most })
 }
 
 /// Whether the run may have to begin again for this process's sake.
@@ -109,7 +131,7 @@ pub fn was_blind() -> bool {
         return false;
     }
     watchdog::postpone(0, take());
-    state().was_blind.load(Relaxed)
+    could_hide_limit(state().blind_ticks.load(Relaxed))
 }
 
 /// This process is about to end.

@@ -20,13 +20,15 @@
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
 use tidelock_protocol::counted::{
-    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, WORK_PERIOD, WorkQuestion, start_of_period,
+    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, UnseenTime, WORK_PERIOD, WorkQuestion,
+    start_of_period,
 };
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{ProcessPlan, World};
 
 use super::Next;
 use super::doubling::Doubling;
+use super::exposure::Exposure;
 use super::stretch::Stretch;
 use super::unfinished::LONG_COMPUTATION;
 use crate::file::Output;
@@ -56,6 +58,7 @@ pub struct Meter {
     calibrating: Option<Tid>,
     /// The ticks have bounded all work before this period, in which the host was restored. Else no snapshot is saved.
     trusted_until: Instant,
+    exposure: Exposure,
     has_warned_of_cpu_timer: bool,
 }
 
@@ -77,6 +80,7 @@ impl Meter {
             doubling: None,
             calibrating: None,
             trusted_until: Instant::ZERO,
+            exposure: Exposure::default(),
             has_warned_of_cpu_timer: false,
         }
     }
@@ -273,6 +277,7 @@ impl Kernel {
             return false;
         }
         self.stretch().add_ticks(ticks, tick.as_nanos() * MAX_WORK_A_NANOSECOND);
+        self.note_exposure();
         let is_suspicious = self.stretch().is_suspicious();
         if is_suspicious {
             self.meter.phase = Phase::Metering;
@@ -282,8 +287,27 @@ impl Kernel {
         is_suspicious && !self.is_watched()
     }
 
-    /// Some process has worked for too long between two looks at its clock, at a time that nobody knows. Doesn't
-    /// return if that could have had the host counted.
+    #[inline]
+    fn note_exposure(&mut self) {
+        let (period, work) = self.stretch().most_work();
+        self.meter.exposure.note_stretch(period, work);
+    }
+
+    /// The running thread enters the kernel.
+    #[inline]
+    pub(super) fn note_end_of_step(&mut self) {
+        if self.context().pace.is_timing_a_step() {
+            self.meter.exposure.note_timed_step(self.now);
+        }
+    }
+
+    /// Whether a stretch or a step that has ended could have reached its limit in this time.
+    pub fn could_hide_limit(&self, unseen: UnseenTime) -> bool {
+        self.meter.exposure.could_hide_limit(unseen)
+    }
+
+    /// Some process has had unseen time that [could hide a limit](Self::could_hide_limit). Doesn't return if that could have
+    /// had the host counted.
     pub fn distrust_ticks(&self) {
         let since = self.meter.trusted_until;
         if self.plan.processes.iter().any(|process| process.execution == Execution::Auto)
@@ -305,6 +329,7 @@ impl Kernel {
         if stretch.may_be_near_limit() {
             self.settle_count();
         }
+        self.note_exposure();
     }
 
     /// The running thread's stretch may be near its limit.

@@ -10,6 +10,7 @@ mod counted;
 mod debug;
 mod doubling;
 mod empty_polls;
+mod exposure;
 mod hooks;
 mod invariants;
 mod meter;
@@ -89,6 +90,7 @@ impl Kernel {
     #[inline]
     pub fn enter(&mut self, trap: Trap, registers: &mut Registers) -> Next {
         debug_assert_eq!(self.scheduler.running(), Some(self.tid()), "a thread ran out of turn");
+        self.note_end_of_step();
         if self.user.has_lent() {
             memory::renew_loans(self);
         }

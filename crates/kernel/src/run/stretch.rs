@@ -132,6 +132,12 @@ impl Stretch {
         if self.since == period { self.whole.metered } else { 0 }
     }
 
+    /// Returns the start of its period, and the most work that it may have done.
+    #[inline]
+    pub fn most_work(&self) -> (Instant, u64) {
+        (self.since, self.whole.most())
+    }
+
     pub fn work_of_step(&self) -> u64 {
         self.step.metered
     }

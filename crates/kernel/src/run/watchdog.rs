@@ -29,6 +29,10 @@ impl Stall {
 }
 
 impl Kernel {
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
     /// Changes whenever a guest has entered the kernel.
     pub fn progress(&self) -> Instant {
         self.scheduler.busy_until()

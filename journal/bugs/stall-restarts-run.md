@@ -1,0 +1,17 @@
+# 50 ms of unseen CPU time had a whole run begin again
+
+**How it showed.** A run of 3,900 Tors began again at 43.7 simulated seconds, "because middle204 computed for so long, from 0.000000000s on". The digest was the same, and 170 s were lost.
+
+**Found by** a benchmark.
+
+**Cause.** That relay had made its keys half a minute before. Only one path names time zero: a look at the exact clock had found [12 missed ticks](periodic-neighbour.md) at once. A virtual machine that
+stalls for 50 ms would do that to whichever process is running, but the stall itself was not seen. Twelve ticks can hide the limit of a timed step. To hide that of an ordinary stretch takes a hundred.
+
+**Fix.** A host notes the latest period in which it had a stretch of each length, and when a timed step last ended (`kernel/src/run/exposure.rs`). Unseen time restarts the run only if, added to the longest
+stretch since the process's previous look, it could reach the limit, or if a timed step has ended since.
+
+**What remains.** A stall of 400 ms still restarts a run, as does a shorter one that brings a key's stretch to 400 ms. To check such a host alone would take all its packets, 8.6 GB for this network.
+
+**Test.** `unseen_time_matters_only_beside_enough_seen_work_or_a_timed_step` in `exposure.rs`. The tests of `automatic.rs` that starve a job of its ticks, and stop the engine, hold the other side.
+
+**Cost.** A comparison at each entry into the kernel.

@@ -140,7 +140,7 @@ def figures():
     free = os.sysconf('SC_AVPHYS_PAGES')
     return int(open('/proc/self/statm').read().split()[1]) >> 8, -free >> 8
 before = figures()
-pages = mmap.mmap(-1, 200 << 20, mmap.MAP_PRIVATE)
+pages = mmap.mmap(-1, 200 << 20, getattr(mmap, sys.argv[2]))
 for piece in range(int(sys.argv[1]) * 16):
     pages[piece << 17:(piece << 17) + (64 << 10)] = bytes(64 << 10)
 assert pages.find(b'x') < 0
@@ -149,10 +149,21 @@ print(*((after - before + 5) // 10 * 10 for before, after in zip(before, figures
 
 #[test]
 fn pages_that_were_filled_with_zeros_are_resident_however_the_run_is_computed() {
+    stored_zeros_are_resident("MAP_PRIVATE", "110 MiB");
+}
+
+/// Shared memory can't be parked, and reading it fills it.
+#[test]
+fn so_is_shared_memory_that_was_filled_with_zeros() {
+    stored_zeros_are_resident("MAP_SHARED", "400 MiB");
+}
+
+fn stored_zeros_are_resident(flag: &str, budget: &str) {
     let bench = Bench::default();
     bench.write("main.py", ZEROS);
-    let scenario = alone("python3", "-I /scenario/main.py 90");
-    let squeezed = edited(&scenario, &[("general: {", "general: { memory_budget: 110 MiB,")]);
+    let scenario = alone("python3", &format!("-I /scenario/main.py 90 {flag}"));
+    let with_budget = format!("general: {{ memory_budget: {budget},");
+    let squeezed = edited(&scenario, &[("general: {", &with_budget)]);
     bench.run(&scenario, "plain", "").expect(0);
     assert_eq!(bench.output("plain", "host", "stdout"), "90 90\n");
     bench.tidelock("replay plain --host host").expect(0);
@@ -176,7 +187,27 @@ fn pages_that_were_filled_with_zeros_are_resident_however_the_run_is_computed() 
 fn pages_that_were_only_read_are_not_resident_and_cost_no_second_attempt() {
     let bench = Bench::default();
     bench.write("main.py", ZEROS);
-    let ended = bench.run(&alone("python3", "-I /scenario/main.py 0"), "run", "").expect(0);
+    let ended =
+        bench.run(&alone("python3", "-I /scenario/main.py 0 MAP_PRIVATE"), "run", "").expect(0);
     assert!(!ended.stderr.contains("again"), "{}", ended.stderr);
     assert_eq!(bench.output("run", "host", "stdout"), "0 0\n");
+}
+
+#[test]
+fn shared_memory_that_is_untouched_or_removed_is_not_resident() {
+    let bench = Bench::default();
+    bench.write(
+        "main.py",
+        "import mmap, sys
+def mib(): return int(open('/proc/self/statm').read().split()[1]) >> 8
+before, pages = mib(), mmap.mmap(-1, 100 << 20, mmap.MAP_SHARED)
+if sys.argv[1] == 'removed':
+    pages[::4096] = bytes(100 << 8)
+    assert mib() - before >= 99
+    pages.madvise(mmap.MADV_REMOVE)
+assert mib() - before < 5",
+    );
+    let ended = bench.run(&alone("python3", "-I /scenario/main.py untouched"), "untouched", "");
+    assert!(!ended.expect(0).stderr.contains("again"));
+    bench.run(&alone("python3", "-I /scenario/main.py removed"), "removed", "").expect(0);
 }

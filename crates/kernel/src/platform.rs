@@ -41,17 +41,17 @@ pub trait Platform {
     /// which the platform may have copied.
     fn discard(&self, pages: Range<u64>);
 
-    /// The first store into each private page is to be seen, in this empty address space and its forks.
+    /// The first store into each page is to be seen, in this empty address space and its forks.
     fn watch_first_stores(&self);
     /// Ends the attempt unless they have been. The next one is to watch the whole host.
     fn require_first_stores(&self);
-    /// Returns false only if less than `bytes` of these anonymous `pages` have had a store. It need not be repeatable.
+    /// Returns false only if less than `bytes` of these private, anonymous `pages` have had a store. It need not be repeatable.
     fn may_have_stores(&self, pages: &[Range<u64>], bytes: u64) -> bool;
     /// Returns the runs of `pages` that have had a store since they were mapped or discarded.
     fn own_pages(&self, pages: Range<u64>) -> Vec<Range<u64>>;
     /// Returns whether the page has had a store since the last fork too.
     fn is_exclusive(&self, address: u64) -> bool;
-    /// Counts the private and writable pages among `pages` as stored into.
+    /// Counts the writable pages among `pages` as stored into.
     fn note_stores(&self, pages: Range<u64>);
 
     /// The program in this address space, or the next if it is empty, is to be counted. That lasts until

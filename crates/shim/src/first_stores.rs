@@ -1,7 +1,7 @@
-//! Sees the first store into each private page, where Linux would give the process a page of its own. Only
+//! Sees the first store into each page, where Linux would give the process a page of its own, or fill a hole of shared memory. Only
 //! a host that [needs to know](tidelock_kernel::Platform::require_first_stores) is watched so.
 //!
-//! A private page is really read-only until its first store since it was mapped, and again after each fork. As with
+//! A page is really read-only until its first store since it was mapped, and again after each fork. As with
 //! a parked page, the fault is served beneath the rest of the shim, so neither the guest nor its kernel can tell.
 //! Every change to the real protection of a guest's pages passes through [`protect`].
 
@@ -26,7 +26,7 @@ const MIN_UNITED_BYTES: u64 = 1 << 20;
 #[derive(Clone, Default)]
 pub struct FirstStores {
     /// With the protection that the rest of the shim has asked for.
-    private: RangeMap<u64, u32>,
+    mapped: RangeMap<u64, u32>,
     /// They have had a store since they were mapped or discarded.
     own: RangeSet<u64>,
     /// They have had one since the last fork.
@@ -55,22 +55,22 @@ pub fn is_on() -> bool {
 pub fn protect(pages: Range<u64>, protection: u32) {
     really_protect(&pages, protection);
     with_state(|state| {
-        for part in Vec::from_iter(state.private_within(&pages).map(|(part, _)| part)) {
-            state.private.insert(part.clone(), protection);
+        for part in Vec::from_iter(state.mapped_within(&pages).map(|(part, _)| part)) {
+            state.mapped.insert(part.clone(), protection);
             state.open.gaps(&part).for_each(|closed| close(&closed, protection));
         }
     });
 }
 
-/// `pages` have just been mapped privately. They hold no bytes of the shim's if they `are_zeros`.
+/// `pages` have just been mapped. They are private, and hold no bytes of the shim's, if they `are_zeros`.
 #[inline]
-pub fn on_private_mapping(pages: Range<u64>, protection: u32, are_zeros: bool) {
+pub fn on_mapping(pages: Range<u64>, protection: u32, are_zeros: bool) {
     with_state(|state| {
         if are_zeros && pages.end - pages.start >= MIN_UNITED_BYTES {
             unite(pages.start..pages.start + PAGE_BYTES, protection);
         }
         close(&pages, protection);
-        state.private.insert(pages, protection);
+        state.mapped.insert(pages, protection);
     });
 }
 
@@ -91,7 +91,7 @@ fn unite(first: Range<u64>, protection: u32) {
 pub fn forget(pages: &Range<u64>) {
     with_state(|state| {
         if !pages.is_empty() {
-            state.private.remove(pages.clone());
+            state.mapped.remove(pages.clone());
             state.forget_stores(pages);
         }
     });
@@ -112,9 +112,8 @@ pub fn on_move(pages: &Range<u64>, to: u64) {
     let moved = |part: Range<u64>| part.start - pages.start + to..part.end - pages.start + to;
     forget(&moved(pages.clone()));
     with_state(|state| {
-        let private =
-            state.private_within(pages).map(|(part, protection)| (moved(part), protection));
-        state.private.extend(Vec::from_iter(private));
+        let mapped = state.mapped_within(pages).map(|(part, protection)| (moved(part), protection));
+        state.mapped.extend(Vec::from_iter(mapped));
         for set in [&mut state.own, &mut state.exclusive, &mut state.open] {
             set.extend(Vec::from_iter(within(set, pages).map(moved)));
         }
@@ -131,10 +130,10 @@ pub fn share() -> Option<Box<FirstStores>> {
     })
 }
 
-/// Counts the private pages among `pages` that are writable as stored into.
+/// Counts the pages among `pages` that are writable as stored into.
 pub fn note_stores(pages: &Range<u64>) {
     with_state(|state| {
-        let writable = state.private_within(pages).filter(|(_, it)| it & PROT_WRITE != 0);
+        let writable = state.mapped_within(pages).filter(|(_, it)| it & PROT_WRITE != 0);
         for (part, _) in Vec::from_iter(writable) {
             state.own.insert(part.clone());
             state.exclusive.insert(part);
@@ -157,7 +156,7 @@ pub fn catch(info: &SignalInfo, context: &SignalContext) -> bool {
 
 impl FirstStores {
     fn admit(&mut self, address: u64) -> bool {
-        let Some((mapping, &protection)) = self.private.get_key_value(&address) else {
+        let Some((mapping, &protection)) = self.mapped.get_key_value(&address) else {
             return false;
         };
         if protection & PROT_WRITE == 0 || self.open.contains(&address) {
@@ -175,14 +174,14 @@ impl FirstStores {
         true
     }
 
-    fn private_within(&self, pages: &Range<u64>) -> impl Iterator<Item = (Range<u64>, u32)> {
-        let parts = self.private.overlapping(pages).map(|(run, &it)| (overlap(run, pages), it));
+    fn mapped_within(&self, pages: &Range<u64>) -> impl Iterator<Item = (Range<u64>, u32)> {
+        let parts = self.mapped.overlapping(pages).map(|(run, &it)| (overlap(run, pages), it));
         parts.filter(|(part, _)| !part.is_empty())
     }
 
     fn close_within(&mut self, pages: &Range<u64>) {
         for run in within(&self.open, pages) {
-            self.private_within(&run).for_each(|(part, protection)| close(&part, protection));
+            self.mapped_within(&run).for_each(|(part, protection)| close(&part, protection));
         }
         self.open.remove(pages.clone());
     }

@@ -105,10 +105,11 @@ impl Platform for RealPlatform {
                     unsafe { core::slice::from_raw_parts_mut(pages.start as *mut u8, bytes) };
                 self.read_input(offset, copy);
             }
-            if flags & MAP_PRIVATE != 0 {
-                let protection = protection.in_effect().bits();
-                first_stores::on_private_mapping(pages, protection, backing == Backing::Zero);
-            }
+            first_stores::on_mapping(
+                pages,
+                protection.in_effect().bits(),
+                backing == Backing::Zero,
+            );
         }
     }
 

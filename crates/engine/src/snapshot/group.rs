@@ -115,6 +115,7 @@ impl Saver<'_> {
             !HEAP_LIST_OFFSETS.contains(&offset) && !is_among(&parked, heap_start + offset)
         };
         let mut blob = self.writer.store_file(file, is_wanted)?;
+        blob.pages.retain(|page| !page.is_zero() || page.address >= HEAP_LIST_OFFSETS.end);
         for mut page in self.save_parked(&parked)?.into_iter().filter(|page| !page.is_zero()) {
             page.address = page.address.wrapping_sub(heap_start);
             blob.pages.push(page);

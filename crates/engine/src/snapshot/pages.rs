@@ -53,7 +53,7 @@ pub struct StoredPage {
     location: Location,
 }
 
-/// Some bytes, or a sparse file. Pages of zeros are left out.
+/// Some bytes, less their pages of zeros, or a sparse file, less its holes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Blob {
     pub bytes: u64,
@@ -295,7 +295,8 @@ impl PageWriter {
         Ok(Blob { bytes: bytes.len() as u64, pages })
     }
 
-    /// Stores the pages of a sparse `file` that are wanted, by their offset.
+    /// Stores the pages of a sparse `file` that are wanted, by their offset. Those of zeros are among them, so that the
+    /// file gets the same holes back: a host tells by those whether it may have stored into shared memory.
     pub fn store_file(&self, file: &File, is_wanted: impl Fn(u64) -> bool) -> io::Result<Blob> {
         let (mut offsets, mut end, bytes) = (Vec::new(), 0, file.metadata()?.len());
         loop {
@@ -306,9 +307,7 @@ impl PageWriter {
             end = seek(file, SeekFrom::Hole(start))?.next_multiple_of(PAGE_BYTES);
             offsets.extend(pages_in(start - start % PAGE_BYTES..end).filter(|&at| is_wanted(at)));
         }
-        let mut pages =
-            self.store(&offsets, |ranges, into| read_ranges(file, bytes, ranges, into))?;
-        pages.retain(|page| !page.is_zero());
+        let pages = self.store(&offsets, |ranges, into| read_ranges(file, bytes, ranges, into))?;
         Ok(Blob { bytes, pages })
     }
 }

@@ -57,7 +57,10 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
                 match (mapping.dentry().and_then(Dentry::regular), mapping.extent()) {
                     _ if offsets.is_empty() => {}
                     (Some(file), _) => file.punch(kernel, offsets)?,
-                    (None, Some(extent)) => extent.erase(offsets),
+                    (None, Some(extent)) => {
+                        extent.erase(offsets);
+                        kernel.platform.discard(part.start..end);
+                    }
                     (None, None) => {}
                 }
             }

@@ -311,25 +311,35 @@ fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
     }
 }
 
-/// Adds the private pages among `pages` that hold only zeros and have had a store, if those are many.
+/// Adds the pages of anonymous or shared memory among `pages` that hold only zeros and have had a store, if those are many.
 ///
 /// To see stores costs a fault for each page, and a second attempt. So the real machine is asked first whether there
 /// can be enough of them. Its answer decides only whether they are watched: too few add nothing either way.
 fn add_stored_zeros(kernel: &mut Kernel, pages: Range<u64>) {
     let (platform, space) = (kernel.platform, kernel.spaces.memory_here());
-    let mut zeros = Vec::new();
-    for (part, mapping) in space.within(pages) {
-        if mapping.is_committed() && mapping.source().is_none() {
-            zeros.extend(space.residency.touched.gaps(&part));
+    let (mut private, mut shared) = (Vec::new(), Vec::new());
+    for (part, mapping) in space.within(pages).filter(|(_, mapping)| mapping.is_committed()) {
+        let backed = part.start..mapping.end_of_source(&part);
+        for gap in space.residency.touched.gaps(&backed) {
+            match mapping.extent() {
+                Some(extent) => shared.push((extent.clone(), mapping.offset_at(gap.start), gap)),
+                None => private.push(gap),
+            }
         }
     }
+    let zeros = Vec::from_iter(private.iter().chain(shared.iter().map(|(.., gap)| gap)).cloned());
     let resident_bytes = space.residency.bytes_in(&(0..USER_END));
     let least_bytes = MIN_STORED_ZERO_BYTES.max(resident_bytes / STORED_ZERO_SHARE);
     if bytes_of(zeros.iter().cloned()) < least_bytes {
         return;
     }
     super::record_need_of_first_stores(kernel);
-    if platform.may_have_stores(&zeros, least_bytes) {
+    let mut missing_bytes = least_bytes;
+    for (extent, offset, gap) in shared {
+        let offsets = offset..offset + (gap.end - gap.start);
+        missing_bytes = missing_bytes.saturating_sub(extent.most_stored_bytes(offsets));
+    }
+    if platform.may_have_stores(&private, missing_bytes) {
         platform.require_first_stores();
         let stored = Vec::from_iter(zeros.into_iter().flat_map(|run| platform.own_pages(run)));
         if bytes_of(stored.iter().cloned()) >= least_bytes {

@@ -13,6 +13,7 @@ use alloc::vec::Vec;
 use core::cell::{Cell, RefCell};
 use core::ops::Range;
 
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::Content;
 
 use self::contents::Contents;
@@ -39,6 +40,8 @@ pub struct Extent {
     /// The epoch to end when its bytes can change in a new way, if some of its code is [watched](crate::Kernel::sole_alias).
     pub alias_epoch: Cell<Option<Rc<Cell<u64>>>>,
     pub loans: RefCell<Loans>,
+    /// Whether some bytes have been erased. If none has, a page that has had a store is no hole.
+    was_erased: Cell<bool>,
     /// The offsets that count against a container's limit, if it is shared memory.
     pub charged: RefCell<rangemap::RangeSet<u64>>,
 }
@@ -78,7 +81,7 @@ impl MemoryFile {
             self.spiller.platform.give_up("the host has created too many files");
         }
         let (start, bytes) = (first * Extent::BYTES, count * Extent::BYTES);
-        let (is_code_copied, alias_epoch, loans) = Default::default();
+        let (is_code_copied, alias_epoch, loans, was_erased) = Default::default();
         let spiller = self.spiller.clone();
         let contents = Rc::new(RefCell::new(Contents::new(
             spiller.clone(),
@@ -93,6 +96,7 @@ impl MemoryFile {
             is_code_copied,
             alias_epoch,
             loans,
+            was_erased,
             charged: RefCell::default(),
         })
     }
@@ -174,6 +178,19 @@ impl Extent {
         self.contents.borrow().skip_hole(offset)
     }
 
+    /// Returns at least as many bytes as the pages among `offsets` that have had a store. It need not be repeatable.
+    pub fn most_stored_bytes(&self, offsets: Range<u64>) -> u64 {
+        if self.was_erased.get() {
+            return offsets.end - offsets.start;
+        }
+        let (mut bytes, mut offset) = (0, page_down(self.skip_hole(offsets.start)));
+        while offset < offsets.end {
+            bytes += PAGE_BYTES;
+            offset = page_down(self.skip_hole(offset + PAGE_BYTES));
+        }
+        bytes
+    }
+
     /// The loan lasts until its whole page is erased.
     pub fn lend(&self, offset: u64, page: &Rc<LentPage>) {
         page.follow(self.contents.clone(), offset);
@@ -182,6 +199,7 @@ impl Extent {
 
     pub fn erase(self: &Rc<Self>, bytes: Range<u64>) {
         self.end_alias_epoch();
+        self.was_erased.set(true);
         self.loans.borrow_mut().end(bytes.start..page_down(bytes.end));
         self.change(|contents| contents.erase(bytes.clone()));
         // A mapping can fill the hole again, unseen.

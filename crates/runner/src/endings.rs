@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use tidelock_protocol::notice::EndReason;
-use tidelock_protocol::record::{State, Status};
+use tidelock_protocol::record::{Hold, State, Status};
 use tidelock_protocol::world::lifecycle::Lifecycle;
 use tidelock_protocol::world::{HostPlan, ProcessPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
@@ -90,9 +90,11 @@ pub fn judge(
         let is_due = planned.start < run_end.at && !run_end.not_due.contains(&(host, place));
         let lacks_sign = planned.lifecycle.ready.is_shown()
             && service.starts.iter().all(|start| start.ready_at.is_none());
+        let is_away = service.last_state() == State::HeldDown(Hold::Away);
         match service.starts.last() {
             None if is_due && !service.is_kept_down() => failures.push(never_started(subject)),
-            Some(_) if is_due && lacks_sign && service.is_kept_down() => {
+            Some(_) if lacks_sign && is_hurried(planned, &service, run_end) => {}
+            Some(_) if is_due && lacks_sign && service.is_kept_down() && !is_away => {
                 failures.push(halted_before_ready(subject));
             }
             Some(_) if is_due && lacks_sign => {
@@ -140,6 +142,11 @@ fn never_started(subject: Subject<'_>) -> Failure {
 /// How long a later start may take, given how long the first one did.
 fn recovery_time(planned: &ProcessPlan, first_took: Span) -> Span {
     planned.lifecycle.recovery_time.unwrap_or(RECOVERY_TIME + first_took * 2)
+}
+
+/// Whether churn has never left the service the time in which a later start must be ready, or done.
+fn is_hurried(planned: &ProcessPlan, service: &Service<'_>, run_end: &RunEnd) -> bool {
+    service.was_hurried_by_churn(recovery_time(planned, Span::ZERO), run_end.at)
 }
 
 /// A service that was ready once has started again, and has not got ready in time. Unless the scenario
@@ -205,6 +212,7 @@ fn still_running(
         service.last_state() == State::Frozen
             || is_cut_short && planned.shutdown.is_some_and(|shutdown| shutdown.at >= run_end.at)
             || is_relaunching(planned, service, run_end.at)
+            || is_hurried(planned, service, run_end)
     };
     (status == Status::Running && !planned.expects(status) && !is_excused()).then(|| {
         let signature = format!("{}: {}", service_name(host, &last.program), FinalState::Running);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidelock_protocol::record::{State, Status, Wait};
+use tidelock_protocol::record::{Hold, State, Status, Wait};
 use tidelock_protocol::world::{Conditions, ProcessPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::HostSummary;
@@ -33,6 +33,14 @@ impl<'a> Service<'a> {
     pub fn last_state(&self) -> State {
         let mut states = self.states.iter().map(|&(_, state)| state);
         states.rfind(|&state| state != State::ShutDown).unwrap_or(State::INITIAL)
+    }
+
+    /// Whether churn has cut its work short, and no start has had as long as `time` before `end`.
+    pub fn was_hurried_by_churn(&self, time: Span, end: Instant) -> bool {
+        let lasted =
+            |start: &&Process| start.end.as_ref().map_or(end, |own| own.at) - start.started;
+        self.states.iter().any(|&(_, state)| state == State::HeldDown(Hold::Away))
+            && self.starts.iter().map(lasted).all(|lasted| lasted < time)
     }
 
     pub fn is_stopping(&self) -> bool {

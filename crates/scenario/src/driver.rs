@@ -46,7 +46,8 @@ fn add(document: &Document, path: &Path, mut process: Value) -> Result<Value> {
         "network_node_id": node.and_then(|nodes| nodes.alternatives().next()).map(|nodes| nodes.of(None)),
         "processes": [process],
     });
-    let faults = document.faults.iter().map(|written| fault(written, &others));
+    let faults =
+        document.faults.iter().chain(&document.churn).map(|written| fault(written, &others));
     let checks = document.checks.iter().map(|written| check(written, &others));
     let own_word = json!({
         "name": "the test runs to its end, and passes",

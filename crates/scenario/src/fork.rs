@@ -55,6 +55,11 @@ impl Scenario {
         self.document.general.fork
     }
 
+    /// Returns the seed with which the run of `seed` begins.
+    pub(crate) fn first_seed(&self, seed: u64) -> u64 {
+        self.fork().map_or(seed, |fork| fork.seed)
+    }
+
     /// When chaos or the last of the processes may begin, whichever is later.
     pub(crate) fn end_of_start(&self) -> Instant {
         let processes = self.document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
@@ -79,7 +84,8 @@ impl Scenario {
         use FaultKind::*;
 
         let (fork, document) = (self.fork()?, &self.document);
-        let may_lose_power = document.chaos.iter().any(|chaos| chaos.may_fail.is_some())
+        let may_lose_power = !document.churn.is_empty()
+            || document.chaos.iter().any(|chaos| chaos.may_fail.is_some())
             || document
                 .faults
                 .iter()

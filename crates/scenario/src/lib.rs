@@ -238,6 +238,7 @@ impl Scenario {
             lifecycle::versions::validate(&document)?;
             if seed.is_none() {
                 faults::validate(&document, &hosts)?;
+                population::churn::validate(&document, &hosts)?;
             }
             chaos::validate(&document, &hosts)?;
             let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;

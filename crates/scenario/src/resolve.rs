@@ -88,7 +88,8 @@ pub fn resolve(
     let reseeds = scenario.reseeds(seed);
     let roster = document.has_orders().then(|| orders::roster(document));
     let file_patterns = faults::file_patterns(document);
-    let mut spares = faults::spare_addresses(document, hosts)?;
+    let mut absences = scenario.absences(seed)?;
+    let mut spares = faults::spare_addresses(document, hosts, scenario.renewing_hosts(seed)?)?;
     for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
         let HostEvents { timed, triggered, watches, foreign, rollouts, .. } = events;
         let mut plan = HostPlan {
@@ -107,6 +108,7 @@ pub fn resolve(
         plan.fault_files.extend(file_patterns.iter().map(|(&key, patterns)| {
             (key, patterns.0.iter().map(|pattern| files::absolute(pattern, host)).collect())
         }));
+        plan.absences = std::mem::take(&mut absences[id.index()]);
         plan.spare_addresses = spares.remove(&id).unwrap_or_default();
         scenario.lifecycles.add_to(
             id,
@@ -175,7 +177,7 @@ impl<'a> Resolver<'a> {
     fn new(scenario: &'a Scenario, seed: u64, look: &'a mut dyn FnMut(&str) -> Found) -> Self {
         Self {
             scenario,
-            seed: scenario.fork().map_or(seed, |fork| fork.seed),
+            seed: scenario.first_seed(seed),
             own_seed: seed,
             look,
             programs: HashMap::new(),

@@ -86,7 +86,7 @@ enum View {
         #[arg(long)]
         json: bool,
     },
-    /// List what each host drew from the seed: its place, its link, its NAT and its version
+    /// List what each host drew from the seed: its place, link, NAT, version and absences
     Hosts {
         /// A run's folder
         run: PathBuf,

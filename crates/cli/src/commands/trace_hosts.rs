@@ -3,8 +3,9 @@
 use std::io::Write;
 
 use serde_json::json;
+use tidelock_protocol::world::lifecycle::{Absence, Leaving};
 use tidelock_protocol::world::{Conditions, World};
-use tidelock_protocol::{HostId, Span};
+use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_runner::Recipe;
 use tidelock_scenario::HostDraws;
 use tidelock_trace::Run;
@@ -13,9 +14,9 @@ use tidelock_untrusted::Escaped;
 use crate::error::Result;
 use crate::{allocator, output};
 
-const HEADINGS: [&str; 11] = [
+const HEADINGS: [&str; 12] = [
     "host", "address", "region", "latency", "up", "down", "jitter", "loss", "NAT", "behind",
-    "version",
+    "version", "away",
 ];
 
 struct Host<'a> {
@@ -69,6 +70,12 @@ impl Host<'_> {
             "own_nat": draws.own_nat.map(|kind| kind.to_string()),
             "behind": self.behind(),
             "version": draws.version,
+            "absences": Vec::from_iter(draws.absences.iter().map(|absence| json!({
+                "from_ns": absence.from,
+                "until_ns": (absence.until < Instant::NEVER).then_some(absence.until),
+                "leave": if absence.leaving == Leaving::Crash { "crash" } else { "stop" },
+                "new_identity": absence.renews_identity,
+            }))),
         })
     }
 
@@ -91,9 +98,16 @@ impl Host<'_> {
             draws.own_nat.map(|kind| kind.to_string()),
             self.behind().map(Into::into),
             draws.version.clone(),
+            Some(Vec::from_iter(draws.absences.iter().map(describe)).join(" ")),
         ]
         .map(|cell: Option<String>| Escaped::field(cell.unwrap_or_default()).to_string())
     }
+}
+
+fn describe(absence: &Absence) -> String {
+    let time = |at: Instant| format!("{:.1}s", at.as_nanos() as f64 / 1e9);
+    let until = if absence.until < Instant::NEVER { time(absence.until) } else { String::new() };
+    format!("{}..{until}{}", time(absence.from), if absence.renews_identity { "(new)" } else { "" })
 }
 
 /// Leaves out the columns that are empty for all.

@@ -58,6 +58,7 @@ impl Exit {
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     super::shell::on_exit(kernel, pid, status);
     super::upgrade::on_exit(kernel);
+    super::churn::on_exit(kernel);
     facts::record_last_second(kernel, pid);
     let place = kernel.process_of(pid).origin;
     match kernel.process_of(pid).owner {

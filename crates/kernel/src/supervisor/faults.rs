@@ -1,5 +1,7 @@
 //! The faults that are in force on a host, and what their beginnings and ends do.
 
+use core::net::Ipv4Addr;
+
 use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Event, Hold};
 use tidelock_protocol::world::strike::{Cue, Files, Strike};
@@ -28,6 +30,8 @@ pub struct Faults {
     /// Its neighbours have been told of an [`absence`], and not of its end.
     pub is_known_absent: bool,
     pub calm: calm::Calm,
+    /// It is no fault, but holds services down and takes the power as one does.
+    pub churn: super::churn::Churn,
 }
 
 impl Faults {
@@ -39,6 +43,9 @@ impl Faults {
 
     /// The oldest fault that keeps the process at `place` from starting.
     pub fn hold_on(&self, place: u32) -> Option<Hold> {
+        if self.churn.has_left() {
+            return Some(Hold::Away);
+        }
         self.in_force.iter().find_map(|&(fault, _)| match fault {
             HostFault::Crash => Some(Hold::PowerCut),
             HostFault::Kill { process, .. } if process == place => Some(Hold::Kill),
@@ -232,7 +239,10 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         HostFault::Move => {
             crash(kernel, cue, until);
             absence::begin(kernel, Instant::NEVER);
-            take_next_address(kernel);
+            if let Some(address) = next_address(kernel) {
+                record(kernel, &format!("move to {address}"));
+                move_to(kernel, address);
+            }
         }
         HostFault::ClockJump { by_ns } => {
             // A step stops at 1970 or 2232, and only the step that was made is taken back.
@@ -321,13 +331,9 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
             strikes::undo_signal(kernel, process, signal);
         }
         HostFault::Pause { process } => follow_pauses(kernel, process),
-        HostFault::Crash => {
-            let is_last = !kernel.supervisor.faults.any(|other| other == fault);
-            if is_last && !core::mem::replace(&mut kernel.supervisor.is_powered, true) {
-                record(kernel, "reboot");
-                absence::end(kernel);
-                kernel.restore_power();
-            }
+        HostFault::Crash if may_power_on(kernel) => {
+            record(kernel, "reboot");
+            power_on(kernel);
         }
         HostFault::ClockJump { by_ns } => jump(kernel, by_ns.saturating_neg()),
         HostFault::ClockSkew { .. } => follow_skews(kernel),
@@ -374,8 +380,7 @@ fn crash(kernel: &mut Kernel, cue: Cue, until: Instant) {
 fn wipe(kernel: &mut Kernel, strike: Strike, files: Files) {
     if files == Files::ALL {
         record(kernel, "wipe the disk");
-        damage::wipe_disk(kernel);
-        kernel.supervisor.places().for_each(|place| service::lose_disk(kernel, place));
+        lose_disk(kernel);
     } else if damage::wipe_files(kernel, files) {
         targets::hit(kernel, strike.fault);
         record(kernel, &format!("wipe {}", kernel.plan.patterns_of(files).join(", ")));
@@ -384,18 +389,41 @@ fn wipe(kernel: &mut Kernel, strike: Strike, files: Files) {
     }
 }
 
-fn take_next_address(kernel: &mut Kernel) {
-    let mut spares = kernel.plan.spare_addresses.iter().copied().cycle();
-    let Some(address) = spares.nth(kernel.supervisor.faults.moves) else { return };
+/// The host has no power.
+pub fn lose_disk(kernel: &mut Kernel) {
+    damage::wipe_disk(kernel);
+    kernel.supervisor.places().for_each(|place| service::lose_disk(kernel, place));
+}
+
+pub fn next_address(kernel: &Kernel) -> Option<Ipv4Addr> {
+    kernel.plan.spare_addresses.iter().copied().cycle().nth(kernel.supervisor.faults.moves)
+}
+
+pub fn move_to(kernel: &mut Kernel, address: Ipv4Addr) {
     kernel.supervisor.faults.moves += 1;
-    record(kernel, &format!("move to {address}"));
     filesystem::renew_hosts_file(kernel, address);
     for host in kernel.world.hosts() {
         notice::send(kernel, host, Notice::Moved { address: address.to_bits() });
     }
 }
 
-fn power_off(kernel: &mut Kernel, cue: Cue) {
+fn may_power_on(kernel: &Kernel) -> bool {
+    let faults = &kernel.supervisor.faults;
+    !kernel.supervisor.is_powered
+        && faults.until(HostFault::Crash).is_none()
+        && !faults.churn.is_away()
+}
+
+/// Boots the host, unless a crash or an absence still keeps it off.
+pub fn power_on(kernel: &mut Kernel) {
+    if may_power_on(kernel) {
+        kernel.supervisor.is_powered = true;
+        absence::end(kernel);
+        kernel.restore_power();
+    }
+}
+
+pub fn power_off(kernel: &mut Kernel, cue: Cue) {
     kernel.cut_power();
     super::fork::rekey(kernel);
     // A real sync outlasts the packets that were sent before it, and ours take no time. If those were

@@ -14,6 +14,7 @@ mod amendments;
 pub mod barrier;
 mod bus_errors;
 mod calm;
+mod churn;
 mod container;
 mod daemons;
 mod disk;
@@ -228,6 +229,7 @@ fn arm(kernel: &mut Kernel) {
 /// Brings the host to the state that the plan and the faults call for now.
 fn reconcile(kernel: &mut Kernel) {
     fork::reconcile(kernel);
+    churn::reconcile(kernel);
     faults::advance(kernel);
     kernel.supervisor.places().for_each(|place| service::end_if_due(kernel, place));
     upgrade::reconcile(kernel);
@@ -238,7 +240,7 @@ fn reconcile(kernel: &mut Kernel) {
         state::settle(kernel, place);
     }
     orders::reconcile(kernel);
-    wake_at(kernel, next_event(kernel));
+    wake_at(kernel, next_event(kernel).min(churn::next_event(kernel)));
 }
 
 fn next_event(kernel: &Kernel) -> Instant {

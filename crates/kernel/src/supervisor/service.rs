@@ -314,7 +314,9 @@ pub fn lose_power(kernel: &mut Kernel, place: u32) {
     if starts_again && service.has_started {
         let reason = State::HeldDown(Hold::Restart);
         service.phase = Phase::Pending { not_before: Instant::ZERO, reason };
-        state::enter(kernel, place, State::HeldDown(Hold::PowerCut));
+        let hold =
+            if kernel.supervisor.faults.churn.has_left() { Hold::Away } else { Hold::PowerCut };
+        state::enter(kernel, place, State::HeldDown(hold));
     }
     report_if_done(kernel, place);
 }

@@ -46,7 +46,7 @@ pub fn aim_at_service(kernel: &mut Kernel, place: u32, strike: Strike) {
 /// no power, that counts only if the start is put off.
 pub fn hit_service(kernel: &mut Kernel, place: u32, fault: HostFault) {
     let faults = &kernel.supervisor.faults;
-    let has_effect = match faults.until(HostFault::Crash) {
+    let has_effect = match faults.until(HostFault::Crash).max(super::churn::returns_at(kernel)) {
         Some(reboot) => faults.in_force().any(|(other, until)| {
             matches!(other, HostFault::Kill { process, .. } if process == place) && reboot < until
         }),

@@ -436,6 +436,14 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
     },
+    /// The host leaves, by the scenario's churn. Unless it `crashes`, its processes are first asked to end.
+    Leaves {
+        crashes: bool,
+    },
+    /// The host is back. If it `is_new`, it has another address, and its disk is as it was installed.
+    Returns {
+        is_new: bool,
+    },
 }
 
 /// Begins each line of a history of operations.

@@ -88,6 +88,8 @@ pub enum Hold {
     Disk,
     /// A fault has ended it, and only its restart delay or the last of its processes is in the way.
     Restart,
+    /// No fault: its host has left, by the scenario's churn.
+    Away,
 }
 
 impl State {
@@ -111,6 +113,7 @@ impl fmt::Display for Action {
             Self::Enters(State::HeldDown(Hold::Pause)) => "is held down by a pause",
             Self::Enters(State::HeldDown(Hold::Disk)) => "is held down by a fault of the disk",
             Self::Enters(State::HeldDown(Hold::Restart)) => "is held down until its restart",
+            Self::Enters(State::HeldDown(Hold::Away)) => "is away with its host",
             Self::Enters(State::Starting) => "is starting",
             Self::Enters(State::Ready) => "is ready",
             Self::Enters(State::Frozen) => "is frozen",

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Span};
+use crate::{HostId, Instant, Span};
 
 /// How long a program may take to give up after an error from the disk.
 pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
@@ -42,6 +42,25 @@ impl Lifecycle {
     pub fn always_restarts(&self) -> bool {
         self.restart.is_some_and(|policy| policy.always)
     }
+}
+
+/// A time for which churn takes a host away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    pub from: Instant,
+    /// It may be never.
+    pub until: Instant,
+    pub leaving: Leaving,
+    /// The host comes back with its disk as it was installed, and with the next of its spare addresses.
+    pub renews_identity: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leaving {
+    /// Its power is cut.
+    Crash,
+    /// Its processes get the signal. When they have ended, or after `grace`, its disk is synced and its power cut.
+    Stop { signal: u8, grace: Span },
 }
 
 /// What a host runs after an upgrade.

@@ -85,6 +85,8 @@ pub struct HostPlan {
     /// The addresses that the host takes in turn, one at each [`HostFault::Move`].
     pub spare_addresses: Vec<Ipv4Addr>,
     pub chaos: ChaosPlan,
+    /// In order of time. No two touch.
+    pub absences: Vec<super::lifecycle::Absence>,
     /// The barriers of which this host is the collector.
     pub collections: Vec<Collection>,
     pub watches: Vec<LineWatch>,
@@ -186,10 +188,11 @@ impl HostPlan {
         self.processes.iter().any(|process| process.execution == Execution::Counted)
     }
 
-    /// Whether a fault may cut the host's power. If none may, it needn't track unsynced writes.
+    /// Whether a fault or churn may cut the host's power. If none may, it needn't track unsynced writes.
     pub fn may_lose_power(&self) -> bool {
         self.possible_faults().any(|fault| fault.cuts_power() || fault == HostFault::DropCache)
             || self.fork.is_some_and(|fork| fork.may_lose_power)
+            || !self.absences.is_empty()
     }
 
     /// Every fault that the scenario lists for the host, or that chaos may draw.

@@ -7,7 +7,7 @@ use std::num::{NonZeroU32, NonZeroU64};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::distributions::Pick;
+use super::distributions::{Choice, Pick, Spread};
 use super::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Signed, Size, Time};
 use super::values::Signal;
 use super::{Located, Words};
@@ -85,6 +85,8 @@ pub enum FaultKind {
     Quiet,
     /// Takes one host after another to one of their `versions`, and waits for each to be ready.
     Upgrade,
+    /// Has hosts leave and come back all the time. That is a part of their life, and no fault.
+    Churn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -199,6 +201,14 @@ fault! {
     rate: Drawn<Signed<Fraction>>,
     /// The speed of a throttled host: `200 MHz`.
     cpu_speed: Drawn<Frequency>,
+    /// For churn: how long a host stays.
+    online: Box<Spread<Time>>,
+    /// For churn: how long it is then away. For ever by default.
+    offline: Box<Spread<Time>>,
+    /// For churn: `crash`, which is the default, or `stop`, or both with their shares.
+    leave: Choice<crate::population::churn::Leave>,
+    /// For churn: the share of returns at which a host has another address and a new disk.
+    new_identity: Fraction,
 }
 
 impl Fault {

@@ -71,6 +71,9 @@ pub struct Document {
     pub hosts: Entries<Host>,
     #[schemars(with = "Option<Vec<Fault>>")]
     pub faults: Vec<Located<Fault>>,
+    /// The entries of `faults` that say `do: churn`.
+    #[schemars(skip)]
+    pub churn: Vec<Located<Fault>>,
     // Finds what calm seeds don't: three planted races in 13, 60 and 21 of 200 seeds, against none
     // in 1,500 calm runs, and an example's seed costs 1.02 to 1.16 times a calm one. Off because
     // its delays fail checks of timing or throughput. Turn it on to look for bugs. See
@@ -148,7 +151,7 @@ impl Document {
         let mut settings = serde_json::json!([general, host_option_defaults, hosts]);
         strip(&mut settings);
         let rest = serde_json::json!([settings, network, dns, chaos, checks, self.experimental]);
-        serde_json::json!({ "faults": faults, "rest": rest })
+        serde_json::json!({ "faults": faults, "churn": self.churn, "rest": rest })
     }
 
     /// All the settings that apply to a host, its own first.

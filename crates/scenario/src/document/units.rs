@@ -269,6 +269,12 @@ impl Serialize for Size {
     }
 }
 
+impl Serialize for Fraction {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 impl fmt::Display for Fraction {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write_in(f, self.0, &FRACTION_UNITS[1..])

@@ -15,7 +15,7 @@ use tidelock_protocol::features;
 use tidelock_protocol::record::Status;
 
 use super::Date;
-use super::units::{Size, Time};
+use super::units::{Fraction, Size, Time};
 use crate::error::suggest;
 
 /// Parses the text of a scalar, whatever type YAML would give it.
@@ -54,7 +54,7 @@ macro_rules! scalars {
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Address: "12.0.0.1");
 scalars!(Date: "2027-03-31", Size: "4 GiB", Mode: "600", Owner: "70:70");
 scalars!(Feature: "io_uring_setup", Account: "sshd", Paths: "/usr/lib/*.py");
-scalars!(LinePart: "KeyError: 'colour'", ProgramName: "worker");
+scalars!(Fraction: "20%", LinePart: "KeyError: 'colour'", ProgramName: "worker");
 
 /// One of Shadow's tuning options, which may be anything.
 pub type Ignored = Option<Anything>;

@@ -69,6 +69,8 @@ impl Document {
         }
         document.all_words().for_each(|words| words.keep_spelling(text));
         document.arguments_of_versions().for_each(|words| words.keep_spelling(text));
+        document.churn =
+            document.faults.extract_if(.., |fault| fault.kind == super::FaultKind::Churn).collect();
         Ok(document)
     }
 
@@ -227,6 +229,7 @@ impl<'de> Visitor<'de> for Sections {
             host_option_defaults,
             hosts: hosts.ok_or_else(|| A::Error::missing_field("hosts"))?,
             faults: faults.unwrap_or_default(),
+            churn: Vec::new(),
             chaos: chaos.and_then(|section| section.0),
             checks: checks.unwrap_or_default(),
             experimental: experimental.unwrap_or_default(),

@@ -244,6 +244,8 @@ fn parts(
         FaultKind::Quiet => vec![Quiet],
         // Its first host sends each its part when that is due.
         FaultKind::Upgrade => Vec::new(),
+        // A document keeps it apart from the faults.
+        FaultKind::Churn => Vec::new(),
         FaultKind::Stall => vec![Stall],
         FaultKind::Starve => vec![Starve],
         FaultKind::ShortRead => vec![ShortRead { bytes }],

@@ -76,6 +76,12 @@ pub fn listed(
     let (mut listed, mut places) = (Vec::new(), HashMap::new());
     for (number, fault) in (1..).zip(&document.faults) {
         places.entry(fault.bytes.start).or_insert_with(|| {
+            let number = number
+                + document
+                    .churn
+                    .iter()
+                    .filter(|churn| churn.bytes.start < fault.bytes.start)
+                    .count();
             let kind = serde_json::json!(fault.kind);
             listed.push(ListedFault {
                 name: format!("fault {number} (`do: {}`)", kind.as_str().unwrap_or_default()),

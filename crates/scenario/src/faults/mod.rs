@@ -58,7 +58,7 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         FaultKind::MemoryLimit => (&["for", "process", "size"], &["size"]),
         FaultKind::Kill | FaultKind::Restart => (&["for", "process", "signal", "grace"], &[]),
         FaultKind::Pause | FaultKind::OomKill => (&["for", "process"], &[]),
-        FaultKind::Sync | FaultKind::Heal => (&[], &[]),
+        FaultKind::Sync | FaultKind::Heal | FaultKind::Churn => (&[], &[]),
         FaultKind::Quiet => (&["for"], &[]),
         FaultKind::Upgrade => (&["to", "signal", "grace"], &["to"]),
         FaultKind::ClockJump => (&["for", "by"], &["by"]),

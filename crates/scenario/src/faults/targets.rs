@@ -115,12 +115,12 @@ pub fn file_patterns(document: &Document) -> BTreeMap<Files, &Words> {
     lists.chain(of_chaos).map(|words| (Files::of(&words.0), words)).collect()
 }
 
-/// For each host that may move in some seed: addresses that no other host has.
+/// For each host that may move in some seed, by a fault or as one of the `movers`: addresses that no other host has.
 pub fn spare_addresses(
     document: &Document,
     hosts: &Hosts,
+    mut movers: BTreeSet<HostId>,
 ) -> Result<BTreeMap<HostId, Vec<Ipv4Addr>>> {
-    let mut movers = BTreeSet::new();
     for fault in document.faults.iter().filter(|fault| fault.new_address == Some(true)) {
         if let Some(fault) = hosts.without_regions(document, fault)? {
             movers.extend(hosts.select(fault.hosts.as_ref())?);

@@ -108,6 +108,9 @@ fn read(roster: &str, seed: u64, text: &str) -> Result<Order> {
     if needs_hosts {
         return Err(no_hosts());
     }
+    if fault.kind == FaultKind::Churn {
+        return Err(refusal("churn is drawn before the run", "list it under `faults`"));
+    }
     if fault.at.or(fault.between).is_some() || fault.every.is_some() || fault.is_triggered() {
         return Err(refusal("an order strikes at once", "give it no time, call or line"));
     }

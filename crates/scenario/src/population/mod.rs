@@ -3,11 +3,13 @@
 //!
 //! A scenario holds the draws of its own seed, and is [built again](Scenario::for_seed) for any other.
 
+pub mod churn;
 pub mod map;
 mod routers;
 mod selection;
 
 use tidelock_protocol::random::Random;
+use tidelock_protocol::world::lifecycle::Absence;
 
 use self::map::Map;
 pub use self::routers::OwnNat;
@@ -30,12 +32,14 @@ pub struct HostDraws {
     pub version: Option<String>,
     /// Both a host with an `own_nat` and its router have this.
     pub own_nat: Option<OwnNat>,
+    /// Only [`Scenario::draws_of_hosts`] fills these in.
+    pub absences: Vec<Absence>,
 }
 
 impl Scenario {
     /// Returns the scenario with the hosts that `seed` draws, unless it has those already.
     pub(crate) fn for_seed(&self, seed: u64) -> Result<Option<Self>, Error> {
-        let seed = self.fork().map_or(seed, |fork| fork.seed);
+        let seed = self.first_seed(seed);
         if seed == self.hosts.seed || !self.has_drawn_hosts() {
             return Ok(None);
         }
@@ -74,7 +78,11 @@ impl Scenario {
     /// Returns what each host draws from `seed`, in order of id.
     pub fn draws_of_hosts(&self, seed: u64) -> Result<Vec<HostDraws>, Error> {
         let drawn = self.for_seed(seed)?;
-        Ok(drawn.as_ref().unwrap_or(self).hosts.all.iter().map(|host| host.draws.clone()).collect())
+        let scenario = drawn.as_ref().unwrap_or(self);
+        let absences =
+            scenario.absences(seed).map_err(|mistake| mistake.in_file(&self.path, &self.text))?;
+        let both = scenario.hosts.all.iter().zip(absences);
+        Ok(both.map(|(host, absences)| HostDraws { absences, ..host.draws.clone() }).collect())
     }
 }
 
@@ -100,6 +108,7 @@ impl Hosts {
             host.draws = HostDraws {
                 node: given.map(|nodes| nodes.draw(&mut stream("node")).of(host.index)).or(site),
                 place: None,
+                absences: Vec::new(),
                 version: written
                     .version
                     .as_ref()

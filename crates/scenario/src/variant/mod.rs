@@ -218,7 +218,7 @@ impl<'a> Variant<'a> {
                 "dns": self.dns(),
                 "host_option_defaults": self.without_paths(document.host_option_defaults.as_ref()),
                 "hosts": self.host_entries(),
-                "faults": Vec::from_iter(faults),
+                "faults": Vec::from_iter(faults.chain(self.churn())),
                 "chaos": self.chaos.as_ref().map(|chaos| {
                     let whole = json!(chaos);
                     let without = || json!(Chaos { may_fail: None, ..chaos.clone() });
@@ -233,6 +233,19 @@ impl<'a> Variant<'a> {
     pub fn faults_as_written(&self) -> Vec<String> {
         let written = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
         written.map(|fault| write::flow(&write::pruned(&fault, &[]))).collect()
+    }
+
+    /// Returns the entries of churn. Unless the scenario is scaled, they name the hosts that they have picked.
+    fn churn(&self) -> Vec<Value> {
+        let entries = self.scenario.churning_hosts(self.seed).unwrap_or_default().into_iter();
+        let written = entries.filter_map(|(churn, picked)| {
+            let mut churn = churn.value.clone();
+            if churn.pick.is_some() && !self.follows_counts {
+                (churn.hosts, churn.pick) = (Some(self.scenario.hosts.names_of(&picked)), None);
+            }
+            self.with_hosts(json!(churn), "hosts", churn.hosts.as_ref())
+        });
+        written.collect()
     }
 
     fn could_fail(&self, check: &crate::Check) -> bool {

@@ -1,6 +1,7 @@
 //! Scenarios as users write them, through the crate's public interface.
 
 mod chaos;
+mod churn;
 mod defaults;
 mod faults;
 mod format;

@@ -178,6 +178,12 @@ impl Line<'_> {
             Event::TargetFound { .. } | Event::LinkFaultMet { .. } => {
                 f.write_str("--- a fault finds its target ---")
             }
+            Event::Leaves { crashes: true } => f.write_str("--- leaves, by a power cut ---"),
+            Event::Leaves { crashes: false } => {
+                f.write_str("--- leaves, and stops its processes ---")
+            }
+            Event::Returns { is_new: true } => f.write_str("--- returns with a new identity ---"),
+            Event::Returns { is_new: false } => f.write_str("--- returns ---"),
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
             Event::PacketKept { source, sequence } => {
                 write!(f, "--- a fault keeps packet {sequence} of {} ---", self.run.name(source))

@@ -212,6 +212,8 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::DiskFilled
             | Event::NeedsFirstStores
             | Event::TriggerMissed
+            | Event::Leaves { .. }
+            | Event::Returns { .. }
             | Event::TargetFound { .. }
             | Event::NoticeSent { .. }
             | Event::NoticeReceived { .. },

@@ -33,6 +33,8 @@ pub struct HostSummary {
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
     /// When faults were in force, but for those whose effect `states` shows. In order, and merged.
     pub faults_in_force: Vec<Range<Instant>>,
+    /// When churn had it away. The last may end never.
+    pub absences: Vec<Range<Instant>>,
     /// Its strikes. Of each kind of delay, which may strike at every call, only the first is here.
     pub strikes: Vec<(Instant, Strike)>,
     /// When each fault that needs a target first met one.
@@ -328,6 +330,10 @@ impl HostSummary {
             Event::Passage { .. } => self.has_reports = true,
             Event::NeedsFirstStores => self.needs_first_stores = true,
             Event::DiskFilled => _ = self.disk_filled.get_or_insert(at),
+            Event::Leaves { .. } => self.absences.push(at..Instant::NEVER),
+            Event::Returns { .. } if let Some(absence) = self.absences.last_mut() => {
+                absence.end = at
+            }
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::Shared { place, path, usage } => {
                 self.shared_uses.push((at, place, path.into(), usage))

@@ -174,3 +174,5 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A first reading](first-reading.md): whether a new reader can explain the code, and add a syscall to it.
 - [Names](names.md): replacing a private dialect with the field's words.
 - [The book](book.md): testing what the pages say.
+- [Measures](measures.md): what is kept of them, and which hosts are excused.
+- [Comparisons](comparisons.md): a test that holds with few seeds and many figures.

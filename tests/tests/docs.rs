@@ -102,6 +102,11 @@ fn a_first_run_goes_as_it_is_shown() {
 }
 
 #[test]
+fn measures_and_comparisons_go_as_they_are_shown() {
+    follow_in_an_empty_folder(&page("docs/measures.md"));
+}
+
+#[test]
 fn nightly_hunts_go_as_they_are_shown() {
     follow_in_an_empty_folder(&page("docs/nightly.md"));
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tidelock_hunt::verdicts;
 use tidelock_protocol::Instant;
+use tidelock_report::measures;
 use tidelock_runner::{Finished, Options, PackMode, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
@@ -230,6 +231,9 @@ pub fn summarise(finished: &Finished) -> Exit {
         }),
     );
 
+    if !manifest.verdict.measures.is_empty() {
+        note(measures::table(&measures::merged([&manifest.verdict.measures])).trim_end());
+    }
     manifest.caveats.iter().for_each(|caveat| note(format_args!("warning: {caveat}")));
 
     let syscalls: u64 = hosts.iter().map(|host| host.counts.syscalls).sum();

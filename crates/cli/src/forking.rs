@@ -9,7 +9,7 @@ use crate::attempt;
 use crate::error::{Error, Exit, Result};
 use crate::output::note;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Forking {
     // Many seeds then pay for one start: journal/forks.md has the figures. Off because no seed then tries
     // another start. Turn it on if the start is most of a run, and is not what you test.

@@ -77,6 +77,8 @@ enum Command {
     #[command(subcommand)]
     Fleet(commands::fleet::FleetCommand),
     Results(commands::results::Results),
+    Compare(commands::compare::Compare),
+    Measures(commands::measures::MeasuresCommand),
     #[command(subcommand)]
     Known(commands::known::KnownCommand),
     Fetch(commands::fetch::Fetch),
@@ -112,8 +114,9 @@ impl Command {
             Self::Import(_) => "importing",
             Self::Run(_) => "preparing the run",
             Self::Replay(_) | Self::Shell(_) => "checking the run and its inputs",
-            Self::Sweep(_) | Self::Hunt(_) => "reading the scenario's files",
+            Self::Sweep(_) | Self::Hunt(_) | Self::Compare(_) => "reading the scenario's files",
             Self::Bundle(_) => "bundling",
+            Self::Measures(_) => "reading the measures",
             Self::Results(_) | Self::Known(_) => "reading the store",
             Self::Fetch(_) => "fetching",
             Self::Verify(_) => "verifying",
@@ -144,6 +147,8 @@ impl Command {
             #[cfg(feature = "fleet")]
             Self::Fleet(command) => command.execute(),
             Self::Results(command) => command.execute(),
+            Self::Compare(command) => command.execute(),
+            Self::Measures(command) => command.execute(),
             Self::Known(command) => command.execute(),
             Self::Fetch(command) => command.execute(),
             Self::Collect(command) => command.execute(),

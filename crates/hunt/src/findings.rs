@@ -452,3 +452,13 @@ pub fn with_pending<'a>(
         history.or_else(|| pending.next().map(History::of).map(Arc::new))
     })
 }
+
+/// Returns what each run with one result has measured. That is in the ledger, so a run needs no trace.
+pub fn measures_of(
+    runs: impl Iterator<Item = Arc<History>>,
+) -> impl Iterator<Item = (tidelock_sweep::RunName, Vec<tidelock_trace::Measured>)> {
+    runs.filter_map(|run| match results(&run.state())[..] {
+        [result] => Some((run.name.clone(), result.measures.clone())),
+        _ => None,
+    })
+}

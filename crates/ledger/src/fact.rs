@@ -2,7 +2,8 @@
 //!
 //! That encoding has no names, only positions. So a new variant goes at the end of its enum, and any
 //! other change to these types needs a new [`FORMAT`] and a way to read the old one. Format 2 is only
-//! for a result that has [`Tested`] something, which then follows the fact as format 1 has it.
+//! for a result that has [`Tested`] something, which then follows the fact as format 1 has it. Format 3 is
+//! only for one with measures, which follow that in turn.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,8 @@ use crate::id::{binary, optional};
 use crate::{Attempt, Blob, BlobCopy, Error, Event, Hash, Id, Reason, Result, RunId, Tested};
 use crate::{Deletion, Released, Retention, Subject};
 
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
+const TESTED_FORMAT: u8 = 2;
 const FIRST_FORMAT: u8 = 1;
 /// The numbers of some variants of [`Body`].
 const ATTEMPT: u8 = 4;
@@ -271,9 +273,14 @@ impl Fact {
     pub fn encode(&self) -> Vec<u8> {
         let encoded = match &self.body {
             Body::Attempt(Attempt { event: Event::Ran(ran) | Event::Screened(ran), .. })
+                if !ran.measures.is_empty() =>
+            {
+                postcard::to_extend(&(self, &ran.tested, &ran.measures), vec![FORMAT])
+            }
+            Body::Attempt(Attempt { event: Event::Ran(ran) | Event::Screened(ran), .. })
                 if ran.tested != Tested::default() =>
             {
-                postcard::to_extend(&(self, &ran.tested), vec![FORMAT])
+                postcard::to_extend(&(self, &ran.tested), vec![TESTED_FORMAT])
             }
             _ => postcard::to_extend(self, vec![FIRST_FORMAT]),
         };
@@ -290,9 +297,9 @@ impl Fact {
     pub fn decode_checksummed(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {
             Some((&FIRST_FORMAT, rest)) => postcard::from_bytes(rest).map_err(|_| unknown()),
-            Some((&FORMAT, rest)) => {
-                let (mut fact, tested): (Self, _) =
-                    postcard::from_bytes(rest).map_err(|_| unknown())?;
+            Some((&format @ (TESTED_FORMAT | FORMAT), rest)) => {
+                let ((mut fact, tested), rest): ((Self, _), _) =
+                    postcard::take_from_bytes(rest).map_err(|_| unknown())?;
                 let Body::Attempt(Attempt {
                     event: Event::Ran(ran) | Event::Screened(ran), ..
                 }) = &mut fact.body
@@ -300,6 +307,9 @@ impl Fact {
                     return Err(unknown());
                 };
                 ran.tested = tested;
+                if format == FORMAT {
+                    ran.measures = postcard::from_bytes(rest).map_err(|_| unknown())?;
+                }
                 Ok(fact)
             }
             _ => Err(unknown()),
@@ -321,7 +331,7 @@ impl Fact {
 
 /// Returns the sweep of an encoded fact, if it has one, the number of its body's variant, and the bytes after that.
 fn start_of(bytes: &[u8]) -> Option<(Hash, u8, &[u8])> {
-    let [FIRST_FORMAT | FORMAT, 1, rest @ ..] = bytes else { return None };
+    let [FIRST_FORMAT..=FORMAT, 1, rest @ ..] = bytes else { return None };
     let (sweep, rest) = rest.split_first_chunk()?;
     let (variant, body) = rest.split_first()?;
     Some((blake3::Hash::from_bytes(*sweep).into(), *variant, body))

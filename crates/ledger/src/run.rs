@@ -114,6 +114,9 @@ pub struct Ran {
     /// [`Fact::encode`](crate::Fact::encode) puts this after the fact, unless it is empty.
     #[serde(skip)]
     pub tested: Tested,
+    /// What it has measured, in the simulator's encoding. Unless it is empty, it follows `tested` in the same way.
+    #[serde(skip)]
+    pub measures: Vec<u8>,
 }
 
 /// What a run has put to the test.

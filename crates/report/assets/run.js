@@ -113,4 +113,4 @@ function hostsSection() {
 }
 
 document.title = `Seed ${data.seed} ${data.outcome}`;
-document.body.append(verdictSection(), data.explanation ? explanationSection(data.explanation) : "", timelineSection(), logSection(), connectionsSection(), linksSection(), hostsSection());
+document.body.append(verdictSection(), data.explanation ? explanationSection(data.explanation) : "", measuresSection(data.plots), timelineSection(), logSection(), connectionsSection(), linksSection(), hostsSection());

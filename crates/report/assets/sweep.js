@@ -99,5 +99,5 @@ function paintSeeds(canvas, size, columns) {
 }
 
 document.title = `Sweep of ${data.title}`;
-document.body.append(totals(), triage() || "", failures(), tested());
+document.body.append(totals(), triage() || "", failures(), measuresSection(data.plots), tested());
 seedMap();

@@ -3,7 +3,9 @@
 //! This side boils the facts down to a bounded amount of JSON. The scripts in `assets` draw it,
 //! a screenful at a time, and only ever as text nodes.
 
+pub mod comparison;
 pub mod junit;
+pub mod measures;
 mod page;
 mod run;
 mod sweep;

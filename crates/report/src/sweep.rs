@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tidelock_trace::Outcome;
 
+use crate::measures::{Plot, Row};
 use crate::page::page;
 use crate::triage::Triage;
 
@@ -69,6 +70,7 @@ struct Data<'a> {
     notes: &'a [String],
     tested: &'a Tested,
     triage: &'a Triage,
+    plots: Vec<Plot>,
     groups: Vec<Group<'a>>,
 }
 
@@ -90,6 +92,7 @@ pub fn sweep_report(
     notes: &[String],
     tested: &Tested,
     triage: &Triage,
+    measures: &[Row],
 ) -> String {
     let mut sorted: Vec<&Seed> = seeds.iter().collect();
     sorted.sort_by_key(|seed| seed.seed);
@@ -110,7 +113,19 @@ pub fn sweep_report(
     let mut groups: Vec<_> = groups.into_values().collect();
     groups.sort_by_key(|group| (group.outcome, std::cmp::Reverse(group.seeds.len())));
     page(
-        &Data { title, totals, notes, tested, triage, groups },
-        &[include_str!("../assets/triage.js"), include_str!("../assets/sweep.js")],
+        &Data {
+            title,
+            totals,
+            notes,
+            tested,
+            triage,
+            plots: measures.iter().map(Row::plot).collect(),
+            groups,
+        },
+        &[
+            include_str!("../assets/measures.js"),
+            include_str!("../assets/triage.js"),
+            include_str!("../assets/sweep.js"),
+        ],
     )
 }

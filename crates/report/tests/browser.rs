@@ -174,6 +174,7 @@ fn a_sweep_of_100_000_seeds_makes_a_small_page() {
         &["a note".into()],
         &Default::default(),
         &Default::default(),
+        &[],
     );
     assert!(page.len() < 1 << 20);
     let body = shown(&page, &type_in("98041"));
@@ -200,6 +201,7 @@ fn a_rate_counts_only_seeds_that_have_run() {
         &[],
         &Default::default(),
         &Default::default(),
+        &[],
     );
     assert_has(&shown(&page, &type_in("8")), &[">1 in 8<"]);
 }
@@ -223,7 +225,7 @@ fn a_new_failure_is_shown_open_and_only_as_text() {
     };
     let findings = vec![finding("today's", Novelty::New), finding("yesterday's", Novelty::Ongoing)];
     let triage = Triage { runs: 9, findings, not_seen: Some(Vec::new()), ..Triage::default() };
-    let body = shown(&sweep_report("night", "", &[], &[], &Default::default(), &triage), "");
+    let body = shown(&sweep_report("night", "", &[], &[], &Default::default(), &triage, &[]), "");
     assert_has(
         &body,
         &["the text of today's", "db: &lt;/script&gt;", "in 2 of 9 runs", ">yesterday's<"],

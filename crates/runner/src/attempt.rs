@@ -269,7 +269,8 @@ impl Run<'_> {
         let Attempt { resolved, part, echo, .. } = self.attempt;
         let table_of_part = part.table(resolved.world());
         let table = table_of_part.as_ref().unwrap_or(&resolved.table);
-        let mut simulated = self.simulator.run(table, self.options.detail, *echo)?;
+        let mut simulated =
+            self.simulator.run(table, self.options.detail_for(self.attempt.scenario), *echo)?;
         self.is_made_whole = self.options.stores_whole_files
             && make_whole(&mut simulated.draft, resolved.world(), self.simulator.inputs)?;
         Ok(simulated)

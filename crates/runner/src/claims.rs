@@ -47,6 +47,9 @@ pub fn false_claim(original: &Original, replayed: &Manifest) -> Option<String> {
     if !before.tested.is_empty() && before.tested != now.tested {
         return Some("other faults struck, or other assertions were reached".into());
     }
+    if before.measures != now.measures {
+        return Some("its measures have other figures".into());
+    }
     let paths = stored.files.keys().chain(replayed.files.keys());
     // Tables in different formats differ even if they say the same.
     let has_tables = original.trace().is_some() && stored.format == replayed.format;

@@ -22,6 +22,7 @@ mod full_disk;
 mod functions;
 mod interruption;
 mod listed_faults;
+pub mod measures;
 mod memo_file;
 mod metering;
 mod moments;

@@ -4,6 +4,7 @@ use tidelock_engine::memory::Census;
 use tidelock_engine::{MANY_HOSTS, can_trap_cpuid};
 use tidelock_protocol::Instant;
 use tidelock_scenario::Scenario;
+use tidelock_scenario::measures::Measure;
 use tidelock_trace::{Detail, Durability};
 
 use crate::PackMode;
@@ -48,13 +49,23 @@ pub struct Options {
 const REPLAY_BYTES: u64 = 64 << 20;
 
 impl Options {
+    /// Whatever is kept in the end, a measure of links must see the packets.
+    pub(crate) fn detail_for(self, scenario: &Scenario) -> Detail {
+        let needs_packets = scenario.measures().iter().any(Measure::needs_packets);
+        if needs_packets && self.detail != Detail::Full {
+            Detail::DigestAfterAllRecords
+        } else {
+            self.detail
+        }
+    }
+
     pub(crate) fn for_engine(self, scenario: &Scenario, hosts: usize) -> tidelock_engine::Options {
         let processors = || std::thread::available_parallelism().map_or(1, usize::from);
         tidelock_engine::Options {
             workers: self.workers.unwrap_or_else(|| processors().min(hosts).max(1)),
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
-            records_only_events: self.detail == Detail::VerdictOnly,
+            records_only_events: self.detail_for(scenario) == Detail::VerdictOnly,
             starts_early: true,
             until: self.until,
             keeps_interrupted: false,

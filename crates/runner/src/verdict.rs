@@ -10,7 +10,7 @@ use tidelock_scenario::antithesis::TEST_COMMANDS;
 use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
-use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
+use tidelock_trace::{Failure, HostSummary, Measured, Outcome, Verdict};
 
 use crate::addresses::name_hosts_in;
 use crate::checks::{self, Evidence, is_about_input};
@@ -30,6 +30,7 @@ pub fn judge(
     let (run_end, mut verdict) = (RunEnd::of(world, hosts, until), Verdict::default());
     verdict.tested.faults = crate::struck::kinds(evidence.resolved, hosts, run_end.at);
     let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
+    verdict.measures = take_measures(evidence, run_end.at)?;
     findings.extend(make_checks(evidence, &run_end, lists_checkers_inputs, &mut verdict)?);
     for Finding { failure, .. } in &mut findings {
         make_portable(failure, world);
@@ -106,6 +107,16 @@ fn judge_hosts(
     Ok(findings)
 }
 
+fn take_measures(evidence: &Evidence<'_>, ended: Instant) -> Result<Vec<Measured>> {
+    let (measures, world) = (evidence.scenario.measures(), evidence.resolved.world());
+    if measures.is_empty() {
+        return Ok(Vec::new());
+    }
+    let streams = evidence.draft.streams()?;
+    let records = |host| streams.records(host, world.name(host));
+    Ok(crate::measures::take(measures, world.host_count(), ended, records)?)
+}
+
 /// Returns the failures of the scenario's checks, and notes the rest of what they find in `verdict`.
 fn make_checks(
     evidence: &mut Evidence<'_>,
@@ -118,20 +129,24 @@ fn make_checks(
         // These need a whole run: its last files, or its last reads.
         let is_skipped = match check.requirement {
             Requirement::Checker(_) => run_end.is_interrupted || !scenario.are_checkers_allowed(),
-            Requirement::History(Consistency::NoLostWrites | Consistency::NoLostMessages) => {
-                run_end.is_interrupted
-            }
+            Requirement::History(Consistency::NoLostWrites | Consistency::NoLostMessages)
+            | Requirement::Measure { .. } => run_end.is_interrupted,
             _ => false,
         };
         if is_skipped && !run_end.is_interrupted && lists_checkers_inputs {
             checks::list_inputs(check, evidence)?;
         }
-        match is_skipped {
-            true => verdict.skipped.push(check.name.clone()),
-            false => checks::evaluate(check, evidence, verdict)?,
+        if is_skipped {
+            verdict.skipped.push(check.name.clone());
+        } else if let Requirement::Measure { place, bounds } = &check.requirement {
+            crate::measures::judge(check, *place, bounds, run_end.at, verdict);
+        } else {
+            checks::evaluate(check, evidence, verdict)?;
         }
         let symptom = match check.requirement {
-            Requirement::MustPrint { .. } | Requirement::Deadline(_) => Symptom::Wait,
+            Requirement::MustPrint { .. }
+            | Requirement::Deadline(_)
+            | Requirement::Measure { .. } => Symptom::Wait,
             _ => Symptom::Defect,
         };
         findings.extend(verdict.failures.drain(..).map(|failure| Finding::new(failure, symptom)));

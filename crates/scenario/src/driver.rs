@@ -62,6 +62,7 @@ fn add(document: &Document, path: &Path, mut process: Value) -> Result<Value> {
         "hosts": hosts,
         "faults": Vec::from_iter(faults),
         "chaos": document.chaos,
+        "measures": document.measures,
         "checks": Vec::from_iter(checks.chain([own_word])),
         "experimental": document.experimental,
     }))

@@ -21,6 +21,7 @@ mod fork;
 mod homes;
 mod hosts;
 mod lifecycle;
+pub mod measures;
 mod network;
 mod outlast;
 mod placeholders;
@@ -45,7 +46,8 @@ pub use crate::checks::{Check, Checker, Pattern, Requirement, check_signatures, 
 pub use crate::dns::is_dns_name;
 pub use crate::document::parameters::Setting;
 pub use crate::document::{
-    Allow, Branch, Consistency, Date, Fault, FaultKind, FinalState, Signal, json_schema,
+    Allow, Branch, Consistency, Date, Fault, FaultKind, FinalState, LinkDirection, Signal,
+    json_schema,
 };
 use crate::document::{Defaults, Document, parameters};
 pub use crate::driver::with_driver;
@@ -82,6 +84,7 @@ pub struct Scenario {
     hosts: Hosts,
     network: Network,
     places: Places,
+    measures: Vec<measures::Measure>,
     checks: Vec<Check>,
     lifecycles: Lifecycles,
     are_checkers_allowed: bool,
@@ -241,11 +244,12 @@ impl Scenario {
                 population::churn::validate(&document, &hosts)?;
             }
             chaos::validate(&document, &hosts)?;
-            let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;
+            let measures = measures::read(&document, &hosts)?;
+            let checks = checks::read(&document, &hosts, &places, &measures, &mut read_and_keep)?;
             let lifecycles = Lifecycles::read(&document, &hosts)?;
-            Ok((document, hosts, network, places, checks, lifecycles))
+            Ok((document, hosts, network, places, measures, checks, lifecycles))
         };
-        let (document, hosts, network, places, checks, lifecycles) =
+        let (document, hosts, network, places, measures, checks, lifecycles) =
             check().map_err(|mistake| mistake.in_file(path, &text))?;
         let path = path.to_owned();
         Ok(Self {
@@ -258,6 +262,7 @@ impl Scenario {
             hosts,
             network,
             places,
+            measures,
             checks,
             lifecycles,
             are_checkers_allowed: false,
@@ -307,6 +312,11 @@ impl Scenario {
         Some(&self.document.chaos.as_ref()?.files.as_ref()?.0)
     }
 
+    /// In order of id.
+    pub fn host_names(&self) -> impl Iterator<Item = &str> {
+        self.hosts.all.iter().map(|host| host.name.as_str())
+    }
+
     pub fn host_count(&self) -> usize {
         self.hosts.all.len()
     }
@@ -350,6 +360,10 @@ impl Scenario {
         let host = &self.hosts.all[host.index()];
         let own = self.document.own_layers(host.written(&self.document)).filter_map(|it| it.logs);
         (place < own.flatten().count()).then(|| host.group())
+    }
+
+    pub fn measures(&self) -> &[measures::Measure] {
+        &self.measures
     }
 
     pub fn checks(&self) -> &[Check] {

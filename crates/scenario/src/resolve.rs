@@ -116,6 +116,7 @@ pub fn resolve(
             &scenario.checks,
             &mut plan,
         );
+        crate::measures::add_scrapes(&scenario.measures, id, &mut plan);
         if hears_assertions(scenario, id) {
             antithesis::hear_assertions(&mut plan);
         }

@@ -10,7 +10,7 @@ pub use tidelock_ledger::AttemptId;
 use tidelock_ledger::{self as ledger, Body, Ran};
 use tidelock_protocol::lower::Question;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_trace::{Digest, Moment, Outcome, Tested};
+use tidelock_trace::{Digest, Measured, Moment, Outcome, Tested};
 use tracing::{error, info};
 
 use crate::job::WorkerId;
@@ -123,6 +123,8 @@ pub struct RunResult {
     pub allowed: BTreeMap<String, u64>,
     #[serde(default)]
     pub tested: Tested,
+    #[serde(default)]
+    pub measures: Vec<Measured>,
     pub worker: String,
     pub is_rerun: bool,
     /// Whether the run is to be confirmed by a rerun, though it may not be in the sample.
@@ -189,6 +191,7 @@ impl RunResult {
                 faults: self.tested.faults.iter().cloned().collect(),
                 optional_assertions: self.tested.optional_assertions.clone().into_iter().collect(),
             },
+            measures: Measured::encode_all(&self.measures),
             view: self.view,
             keeps_trace: self.keeps_trace,
             is_rerun: self.is_rerun,
@@ -224,6 +227,7 @@ impl RunResult {
                 faults: ran.tested.faults.into_iter().collect(),
                 optional_assertions: ran.tested.optional_assertions.into_iter().collect(),
             },
+            measures: Measured::decode_all(&ran.measures),
             view: ran.view,
             keeps_trace: ran.keeps_trace,
             is_rerun: ran.is_rerun,

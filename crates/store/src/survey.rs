@@ -225,7 +225,9 @@ impl Survey {
         }
         match &history.entries[..] {
             [] => {}
-            [Entry { attempt, event: Event::Ran(result) }] if result.moments.is_empty() => {
+            [Entry { attempt, event: Event::Ran(result) }]
+                if result.moments.is_empty() && result.measures.is_empty() =>
+            {
                 key = self.patterns.places.hasher().hash_one((
                     (result.outcome as u8, result.keeps_trace, result.is_rerun, result.wants_rerun),
                     (&result.failures, &result.sometimes, &result.consequences, &result.allowed),

@@ -170,6 +170,7 @@ impl<'a> PendingCommit<'a> {
             consequences: manifest.verdict.consequences(),
             allowed: manifest.verdict.allowed.clone(),
             tested: manifest.verdict.tested.clone(),
+            measures: manifest.verdict.measures.clone(),
             worker: self.runner.name.clone(),
             is_rerun: finished.is_rerun,
             started_ms: self.attempt.started_ms,

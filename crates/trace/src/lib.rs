@@ -10,6 +10,7 @@ pub mod headers;
 pub mod layout;
 mod lines;
 mod manifest;
+mod measured;
 mod moment;
 mod read;
 mod settings;
@@ -25,6 +26,7 @@ pub use error::{Error, Result};
 pub use formats::FORMAT;
 pub use lines::{Lines, MAX_LINE_BYTES, Reading};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Tested, Verdict};
+pub use measured::{Histogram, Measured, PERCENTILES, Tally, Unit};
 pub use moment::Moment;
 pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Part, PastCheck, Run,

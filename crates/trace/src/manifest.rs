@@ -71,6 +71,9 @@ pub struct Verdict {
     pub allowed: BTreeMap<String, u64>,
     #[serde(default, skip_serializing_if = "Tested::is_empty")]
     pub tested: Tested,
+    /// What each of the scenario's measures gave.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub measures: Vec<crate::Measured>,
 }
 
 /// What a run has put to the test. No outcome depends on it.

@@ -4,6 +4,7 @@ pub mod bundle;
 #[cfg(feature = "fleet")]
 pub mod cluster;
 pub mod collect;
+pub mod compare;
 pub mod completions;
 pub mod coverage;
 pub mod debug;
@@ -17,6 +18,7 @@ pub mod hunt;
 pub mod import;
 pub mod init;
 pub mod known;
+pub mod measures;
 pub mod replay;
 pub mod report;
 pub mod results;

@@ -2,6 +2,7 @@ use std::path::PathBuf;
 
 use tidelock_hunt::Known;
 use tidelock_protocol::call::signature;
+use tidelock_report::measures;
 use tidelock_sweep::Sweep;
 use tidelock_untrusted::Escaped;
 
@@ -91,5 +92,6 @@ async fn sweep_page(sweep: &Sweep, known: Option<Known>) -> Result<String> {
         &notes,
         &tested::count(survey.values()),
         &triage,
+        &measures::merged(findings::measures_of(survey.values()).map(|(_, measures)| measures)),
     ))
 }

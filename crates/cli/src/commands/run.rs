@@ -142,7 +142,7 @@ impl Run {
         let out = out.display();
         match detail {
             Detail::Full => note(format_args!("stored in {out}")),
-            Detail::DigestOnly | Detail::VerdictOnly => {
+            Detail::DigestOnly | Detail::DigestAfterAllRecords | Detail::VerdictOnly => {
                 note(format_args!(
                     "not a finished run: {out} has the digest and the output, but no trace"
                 ));

@@ -128,23 +128,16 @@ impl Sweep {
         let mut submitter = self.attach(&session).await?;
         let known = known.map(|known| known.applied_to(&session.sweep));
         let excused = known.clone().unwrap_or_default();
-        let mut progress = Progress::new(submitter.asked_runs());
-        let reporting = report(progress.bar.clone(), submitter.bottleneck());
-        let watcher = &mut |history: &History| {
-            progress.show(history);
+        let mut watcher = |history: &History| {
             let stops = self.stop_at_first_failure && excused.is_news(history);
             if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         if self.detach {
-            submitter.submit(watcher).await?;
+            submitter.submit(&mut watcher).await?;
             let totals = findings::totals(submitter.histories());
             return conclude(Exit::Passed, format_args!("queued; {totals}"));
         }
-        tokio::select! {
-            done = submitter.complete(watcher) => done?,
-            never = reporting => match never {},
-        }
-        drop(progress);
+        Progress::complete(&mut submitter, watcher).await?;
         let Settled { survey, policy, refusal } = submitter.settle().await?;
         let (survey, policy) = (&survey, &policy);
         let unmet = findings::Unmet::of(survey.values(), refusal.is_some());
@@ -226,13 +219,30 @@ async fn report(bar: ProgressBar, bottleneck: watch::Receiver<Option<Bottleneck>
 }
 
 /// A bar on a terminal. Each new cause is told at once.
-struct Progress {
+pub(super) struct Progress {
     bar: ProgressBar,
     failures: usize,
     causes: BTreeSet<String>,
 }
 
 impl Progress {
+    /// Has the `submitter` make its runs, and shows how far it is. The `watcher` may stop it.
+    pub(super) async fn complete(
+        submitter: &mut Submitter,
+        mut watcher: impl FnMut(&History) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let mut progress = Self::new(submitter.asked_runs());
+        let reporting = report(progress.bar.clone(), submitter.bottleneck());
+        let watcher = &mut |history: &History| {
+            progress.show(history);
+            watcher(history)
+        };
+        tokio::select! {
+            done = submitter.complete(watcher) => Ok(done?),
+            never = reporting => match never {},
+        }
+    }
+
     fn new(seeds: usize) -> Self {
         let style = ProgressStyle::with_template(
             "{wide_bar} {pos} of {len} seeds{msg}, {eta} left{prefix}",

@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::forking::Forking;
 use crate::provenance;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SessionOptions {
     /// A folder, s3://BUCKET/PREFIX, or with --fleet a name for the sweep
     #[arg(long, value_name = "DIR|s3://…|NAME")]

@@ -370,6 +370,7 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
 fn crash(kernel: &mut Kernel, cue: Cue, until: Instant) {
     kernel.supervisor.faults.keep(HostFault::Crash, until);
     if core::mem::take(&mut kernel.supervisor.is_powered) {
+        super::scrapes::on_power_cut(kernel);
         record(kernel, "crash");
         kernel.supervisor.faults.silent_since = kernel.now;
         power_off(kernel, cue);

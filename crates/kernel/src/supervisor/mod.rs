@@ -17,6 +17,7 @@ mod calm;
 mod churn;
 mod container;
 mod daemons;
+mod dialogue;
 mod disk;
 mod ending;
 mod facts;
@@ -32,6 +33,7 @@ mod memory;
 pub mod notice;
 pub mod orders;
 mod readiness;
+mod scrapes;
 mod sequel;
 mod servers;
 mod service;
@@ -83,6 +85,7 @@ pub struct Supervisor {
     lines: lines::Lines,
     signed_files: readiness::SignedFiles,
     orders: orders::Orders,
+    scrapers: Vec<scrapes::Scraper>,
     /// The places in the plan of the versions that wait for their services to end.
     coming_versions: VecDeque<u32>,
     amendments: Vec<amendments::Amendment>,
@@ -118,6 +121,7 @@ impl Supervisor {
             notices_sent: 0,
             sharers: sharers::Sharers::default(),
             orders: orders::Orders::default(),
+            scrapers: plan.scrapes.iter().map(scrapes::Scraper::new).collect(),
             coming_versions: VecDeque::new(),
             amendments: Vec::new(),
             arrivals: BTreeMap::new(),
@@ -240,7 +244,11 @@ fn reconcile(kernel: &mut Kernel) {
         state::settle(kernel, place);
     }
     orders::reconcile(kernel);
-    wake_at(kernel, next_event(kernel).min(churn::next_event(kernel)));
+    scrapes::reconcile(kernel);
+    wake_at(
+        kernel,
+        next_event(kernel).min(churn::next_event(kernel)).min(scrapes::next_event(kernel)),
+    );
 }
 
 fn next_event(kernel: &Kernel) -> Instant {

@@ -24,6 +24,7 @@ fn events() -> Vec<Event> {
         cpu_us: 100_000,
         moments: vec![Moment { kind: 1, at_ns: 2, host: 3 }],
         tested: Tested::default(),
+        measures: Vec::new(),
     };
     let outcomes = [
         Outcome::Passed,
@@ -145,6 +146,22 @@ fn what_a_run_has_tested_follows_its_result_in_format_2() {
             assert_eq!(Fact::decode(&bytes).unwrap(), fact);
         }
         assert!(Fact::decode(&[&[2], &plain[1..], &[0, 0]].concat()).is_err());
+    }
+}
+
+#[test]
+fn measures_follow_that_in_format_3() {
+    for mut fact in facts() {
+        let plain = fact.encode();
+        if let Body::Attempt(Attempt { event: Event::Ran(ran) | Event::Screened(ran), .. }) =
+            &mut fact.body
+        {
+            ran.measures = vec![7, 8];
+            let bytes = [&[3], &plain[1..], &[0, 0, 2, 7, 8]].concat();
+            assert!(fact.encode() == bytes && Fact::is_attempt_or_blob(&bytes));
+            assert_eq!(Fact::decode(&bytes).unwrap(), fact);
+        }
+        assert!(Fact::decode(&[&[3], &plain[1..], &[0, 0, 0]].concat()).is_err());
     }
 }
 

@@ -444,6 +444,14 @@ pub enum Event<'a> {
     Returns {
         is_new: bool,
     },
+    /// A piece of the lines of a measure's metric, in the page that was asked for `since` then. A scrape that
+    /// fails has one empty piece.
+    Scraped {
+        measure: &'a str,
+        since: Instant,
+        #[serde(serialize_with = "in_bulk")]
+        lines: &'a [u8],
+    },
 }
 
 /// Begins each line of a history of operations.

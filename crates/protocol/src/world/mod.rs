@@ -16,6 +16,7 @@ mod fork;
 pub mod lifecycle;
 pub mod network;
 mod plan;
+mod scrape;
 pub mod strike;
 pub mod zone;
 
@@ -34,6 +35,7 @@ pub use self::plan::{
     CURRENT_ADDRESSES, Damage, DiskFault, FileOwner, FileSource, HostFault, HostPlan, PlannedFile,
     ProcessPlan, Reseed, Shutdown, SocketBuffer, TimedFault,
 };
+pub use self::scrape::Scrape;
 use crate::{HostId, Instant, Span, prefetch};
 
 /// Where guests see the folder that holds the scenario.

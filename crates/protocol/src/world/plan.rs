@@ -90,6 +90,7 @@ pub struct HostPlan {
     /// The barriers of which this host is the collector.
     pub collections: Vec<Collection>,
     pub watches: Vec<LineWatch>,
+    pub scrapes: Vec<super::Scrape>,
     /// Whether a check reads the history that its processes print.
     pub has_history_check: bool,
     /// Whether a `must_not_print` reads its lines.

@@ -24,6 +24,7 @@ use self::host::{HostView, Scan};
 use self::lane::Lane;
 use self::operations::Operations;
 use self::timeline::{Marks, Traffic};
+use crate::measures::{self, Plot, Row};
 use crate::page::page;
 
 /// How much output the page holds, shared among the hosts.
@@ -45,6 +46,7 @@ struct Data<'a> {
     focus_ns: Instant,
     operations: Operations,
     explanation: Option<serde_json::Value>,
+    plots: Vec<Plot>,
     counts: Counts,
     traffic: Traffic,
     #[serde(flatten)]
@@ -89,6 +91,7 @@ pub fn run_report(
         focus_ns: focus,
         operations,
         explanation,
+        plots: measures::merged([&manifest.verdict.measures]).iter().map(Row::plot).collect(),
         counts,
         traffic,
         marks: timeline::marks(&scans, manifest.ended_ns, focus),
@@ -101,6 +104,7 @@ pub fn run_report(
         include_str!("../../assets/log.js"),
         include_str!("../../assets/connections.js"),
         include_str!("../../assets/explanation.js"),
+        include_str!("../../assets/measures.js"),
         include_str!("../../assets/run.js"),
     ];
     Ok(page(&data, &scripts))

@@ -48,7 +48,30 @@ pub fn for_each_reading(
         }
         None::<()>
     };
-    search(records, |_| true, note, look).map(drop)
+    search(records, |_| true, of_events(note), look).map(drop)
+}
+
+/// Shows `look` each line once, and tells `note` of all other records.
+pub fn for_each_among_records(
+    records: Cursor<'_>,
+    note: impl FnMut(Instant, &Record<'_>),
+    mut look: impl FnMut(Line),
+) -> Result<()> {
+    let look = |line: Line| {
+        if line.source.is_some() {
+            look(line);
+        }
+        None::<()>
+    };
+    search(records, |reading| !reading.is_rival, note, look).map(drop)
+}
+
+fn of_events(mut note: impl FnMut(Instant, &Event<'_>)) -> impl FnMut(Instant, &Record<'_>) {
+    move |at, record| {
+        if let Record::Event(event) = record {
+            note(at, event);
+        }
+    }
 }
 
 /// The same as [`find`], and it tells `note` of the events between the lines.
@@ -57,13 +80,13 @@ pub fn find_among<T>(
     note: impl FnMut(Instant, &Event<'_>),
     look: impl FnMut(Line) -> Option<T>,
 ) -> Result<Option<T>> {
-    search(records, |reading| !reading.is_rival, note, look)
+    search(records, |reading| !reading.is_rival, of_events(note), look)
 }
 
 fn search<T>(
     mut records: Cursor<'_>,
     is_wanted: fn(&Reading) -> bool,
-    mut note: impl FnMut(Instant, &Event<'_>),
+    mut note: impl FnMut(Instant, &Record<'_>),
     mut look: impl FnMut(Line) -> Option<T>,
 ) -> Result<Option<T>> {
     let (mut lines, mut held_since) = (Lines::default(), None);
@@ -79,11 +102,10 @@ fn search<T>(
                 held_since = Some(since);
                 continue;
             }
-            Record::Event(event) => {
-                note(entry.at, &event);
+            ref other => {
+                note(entry.at, other);
                 continue;
             }
-            _ => continue,
         };
         let (has_newline, at) = (held_since.is_none(), held_since.take().unwrap_or(entry.at));
         let output = source.map(|it| (it.process, it.stream));

@@ -10,6 +10,7 @@ pub mod history;
 pub mod lines;
 mod patterns;
 pub mod probes;
+mod quota;
 pub mod readiness;
 mod relays;
 pub mod room;
@@ -31,6 +32,7 @@ use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, Failure, Verdict};
 
 pub use self::patterns::Patterns;
+use crate::measures::MEASURE_CLAIM;
 use crate::service::{Delays, Service};
 use crate::{Error, Result};
 
@@ -45,7 +47,9 @@ pub const FORK_CLAIM: &str = "the run lasts until its fork";
 /// Whether `claim`, of a verdict's `sometimes`, is that a check has its input. Until some run meets
 /// it, the check is undecided.
 pub fn is_about_input(claim: &str) -> bool {
-    [SDK_CLAIM, CATALOG_CLAIM, LOG_CLAIM].iter().any(|start| claim.starts_with(start))
+    [SDK_CLAIM, CATALOG_CLAIM, LOG_CLAIM, MEASURE_CLAIM]
+        .iter()
+        .any(|start| claim.starts_with(start))
         || claim == FORK_CLAIM
 }
 
@@ -138,16 +142,19 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         verdict.sometimes.insert(claim, has_written);
         return Ok(());
     }
+    let first_own = verdict.failures.len();
     for &host in &check.hosts {
         let (checks, records) =
             (evidence.scenario.checks(), || streams.records(host, world.name(host)));
         let problem = match &check.requirement {
-            Requirement::MustPrint { pattern, by } => {
+            Requirement::MustPrint { pattern, from, by, .. } => {
                 evidence.patterns.search(host, checks, records)?;
                 let by = by.unwrap_or(Instant::NEVER).min(world.stop_time());
                 let is_late =
-                    evidence.patterns.first_printed(host, pattern).is_none_or(|at| at > by);
-                is_late.then(|| (by, format!("no line matched `{pattern}`")))
+                    evidence.patterns.first_printed(host, pattern, *from).is_none_or(|at| at > by);
+                let since =
+                    if *from > Instant::ZERO { format!(" from {from} on") } else { String::new() };
+                is_late.then(|| (by, format!("no line matched `{pattern}`{since}")))
             }
             Requirement::MustNotPrint { pattern } => {
                 evidence.patterns.search(host, checks, records)?;
@@ -163,9 +170,16 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
             }
             &Requirement::Deadline(deadline) => late_process(evidence, host, deadline)
                 .map(|label| (deadline, format!("{label} had not ended"))),
-            Requirement::Assertions | Requirement::History(_) | Requirement::Checker(_) => None,
+            Requirement::Assertions
+            | Requirement::History(_)
+            | Requirement::Measure { .. }
+            | Requirement::Checker(_) => None,
         };
         verdict.failures.extend(problem.map(|(at, text)| failure(Some(host), Some(at), text)));
+    }
+    if let Requirement::MustPrint { at_least: Some(wanted), .. } = check.requirement {
+        let of_hosts = verdict.failures.split_off(first_own);
+        verdict.failures.extend(quota::shortfall(check, wanted, &of_hosts));
     }
     Ok(())
 }

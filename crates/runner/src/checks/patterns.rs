@@ -24,8 +24,8 @@ pub struct Sighting {
 /// What one host has printed.
 #[derive(Default)]
 struct Printed {
-    /// By the text of the pattern.
-    sightings: BTreeMap<String, Sighting>,
+    /// By the text of the pattern, and the time from which its lines count.
+    sightings: BTreeMap<(String, Instant), Sighting>,
     /// When it first printed a line that was too long to be kept whole.
     first_cut_line: Option<Instant>,
 }
@@ -53,12 +53,11 @@ impl Patterns {
         }
         let own = checks.iter().filter(|check| check.hosts.binary_search(&host).is_ok());
         let patterns = Vec::from_iter(own.filter_map(|check| match &check.requirement {
-            Requirement::MustPrint { pattern, .. } | Requirement::MustNotPrint { pattern } => {
-                Some(pattern)
-            }
+            Requirement::MustPrint { pattern, from, .. } => Some((pattern, *from)),
+            Requirement::MustNotPrint { pattern } => Some((pattern, Instant::ZERO)),
             _ => None,
         }));
-        let texts = patterns.iter().map(|pattern| pattern.as_str().to_owned()).collect();
+        let texts = patterns.iter().map(|(pattern, _)| pattern.as_str().to_owned()).collect();
         let set = self.sets.entry(texts).or_insert_with_key(|texts| {
             let mut builder = RegexSetBuilder::new(texts);
             builder.multi_line(true).crlf(true).size_limit(usize::MAX);
@@ -94,15 +93,16 @@ impl Patterns {
         Ok(())
     }
 
-    /// When `host` first printed a whole line that matches.
-    pub fn first_printed(&self, host: HostId, pattern: &Pattern) -> Option<Instant> {
-        Some(self.hosts[&host].sightings.get(pattern.as_str())?.at)
+    /// When `host` first printed a whole line that matches, `from` that time on.
+    pub fn first_printed(&self, host: HostId, pattern: &Pattern, from: Instant) -> Option<Instant> {
+        Some(self.hosts[&host].sighting(pattern, from)?.at)
     }
 
     /// The first thing that `must_not_print` has against `host`.
     pub fn first_offence(&self, host: HostId, pattern: &Pattern) -> Option<(Instant, String)> {
-        let Printed { sightings, first_cut_line } = &self.hosts[&host];
-        let seen = sightings.get(pattern.as_str()).map(|seen| (seen.at, seen.offence.clone()));
+        let printed @ Printed { first_cut_line, .. } = &self.hosts[&host];
+        let seen =
+            printed.sighting(pattern, Instant::ZERO).map(|seen| (seen.at, seen.offence.clone()));
         let cut =
             first_cut_line.map(|at| (at, "printed a line that is too long to be checked".into()));
         seen.into_iter().chain(cut).min_by_key(|(at, _)| *at)
@@ -110,14 +110,18 @@ impl Patterns {
 
     /// The first line that matches, of those that `host` has printed and never flushed.
     pub fn first_unflushed(&self, host: HostId, pattern: &Pattern) -> Option<&Sighting> {
-        self.unflushed[&host].sightings.get(pattern.as_str())
+        self.unflushed[&host].sighting(pattern, Instant::ZERO)
     }
 }
 
 impl Printed {
+    fn sighting(&self, pattern: &Pattern, from: Instant) -> Option<&Sighting> {
+        self.sightings.get(&(pattern.as_str().into(), from))
+    }
+
     /// No class of Unicode's, not even `.`, takes a byte that isn't UTF-8. So a line with such bytes is tried
     /// with U+FFFD for them too.
-    fn add(&mut self, at: Instant, text: &[u8], set: &RegexSet, patterns: &[&Pattern]) {
+    fn add(&mut self, at: Instant, text: &[u8], set: &RegexSet, patterns: &[(&Pattern, Instant)]) {
         if lines::is_cut(text) {
             self.first_cut_line.get_or_insert(at);
             return;
@@ -126,10 +130,10 @@ impl Printed {
             if text.is_ascii() { Cow::Borrowed("") } else { String::from_utf8_lossy(text) };
         let repaired = matches!(repaired, Cow::Owned(_)).then_some(repaired.as_bytes());
         for line in [text].into_iter().chain(repaired).filter(|line| set.is_match(line)) {
-            for pattern in set.matches(line).into_iter().map(|place| patterns[place]) {
-                if self.sightings.get(pattern.as_str()).is_none_or(|seen| at < seen.at) {
+            for (pattern, from) in set.matches(line).into_iter().map(|place| patterns[place]) {
+                if from <= at && self.sighting(pattern, from).is_none_or(|seen| at < seen.at) {
                     let sighting = Sighting { at, offence: offence(line, pattern) };
-                    self.sightings.insert(pattern.as_str().into(), sighting);
+                    self.sightings.insert((pattern.as_str().into(), from), sighting);
                 }
             }
         }

@@ -13,8 +13,9 @@ pub use self::pattern::{Pattern, refuse_impossible};
 pub use self::slips::refuse_slips;
 use crate::ReadSideFile;
 use crate::document::{self, Consistency, Document, FinalState, Located};
-use crate::error::Result;
+use crate::error::{Mistake, Result};
 use crate::hosts::Hosts;
+use crate::measures::{self, Bound, Measure};
 use crate::places::Places;
 
 #[derive(Clone, Debug)]
@@ -30,9 +31,11 @@ pub struct Check {
 /// Patterns are matched against each line of stdout and stderr.
 #[derive(Clone, Debug)]
 pub enum Requirement {
-    /// Each of the hosts prints it.
+    /// Each of the hosts prints it, or `at_least` so many of them.
     MustPrint {
         pattern: Pattern,
+        from: Instant,
+        at_least: Option<usize>,
         by: Option<Instant>,
     },
     MustNotPrint {
@@ -44,6 +47,11 @@ pub enum Requirement {
     Assertions,
     /// The history that they print together has this property.
     History(Consistency),
+    /// The measure at this place among the scenario's is within the bounds.
+    Measure {
+        place: usize,
+        bounds: Vec<Bound>,
+    },
     Checker(Checker),
 }
 
@@ -68,12 +76,16 @@ pub fn read(
     document: &Document,
     hosts: &Hosts,
     places: &Places,
+    measures: &[Measure],
     read: &mut ReadSideFile<'_>,
 ) -> Result<Vec<Check>> {
     let all = &hosts.all;
     let read_one = |check: &Located<document::Check>| {
-        let requirement = requirement(check, places, read)?;
-        let hosts = hosts.select(check.hosts.as_ref())?;
+        let mut hosts = hosts.select(check.hosts.as_ref())?;
+        let requirement = requirement(check, hosts.len(), places, measures, read)?;
+        if let Requirement::Measure { place, .. } = requirement {
+            hosts.clone_from(&measures[place].hosts);
+        }
         if hosts.is_empty() {
             let help = "name a group whose `count` isn't 0, or remove the check";
             return Err(check.mistake("this check has no host, so it could never fail", help));
@@ -126,6 +138,11 @@ fn name_of(check: &document::Check) -> String {
         document::Check { must_not_print: Some(text), .. } => {
             format!("must not print /{}/", text.value)
         }
+        document::Check { measure: Some(name), .. } => {
+            let bounds = measures::written_bounds(check);
+            let bounds = bounds.map(|(statistic, range)| format!("{statistic} {}", range.value));
+            format!("{}: {}", name.value, Vec::from_iter(bounds).join(", "))
+        }
         document::Check { deadline: Some(time), .. } => format!("must end by {time}"),
         document::Check { run: Some(command), .. } => command.0.join(" "),
         document::Check { history: Some(consistency), .. } => String::from(match consistency {
@@ -144,7 +161,9 @@ fn name_of(check: &document::Check) -> String {
 
 fn requirement(
     check: &Located<document::Check>,
+    host_count: usize,
     places: &Places,
+    measures: &[Measure],
     read: &mut ReadSideFile<'_>,
 ) -> Result<Requirement> {
     if let (Some(by), None) = (&check.by, &check.must_print) {
@@ -159,10 +178,20 @@ fn requirement(
     if check.must_reach.is_some() && check.assertions.is_none() {
         return Err(check.mistake("`must_reach` goes with `assertions`", "remove it"));
     }
+    if (check.from.is_some() || check.at_least.is_some()) && check.must_print.is_none() {
+        return Err(check.mistake("`from` and `at_least` go with `must_print`", "remove them"));
+    }
+    if let (Some((statistic, range)), None) =
+        (measures::written_bounds(check).next(), &check.measure)
+    {
+        return Err(range.mistake(format!("`{statistic}` goes with `measure`"), "name one"));
+    }
     let mut required = Vec::new();
     if let Some(text) = &check.must_print {
-        let by = check.by.as_ref().map(|by| by.instant());
-        required.push(Requirement::MustPrint { pattern: pattern::compile(text)?, by });
+        required.push(must_print(check, text, host_count)?);
+    }
+    if let Some(name) = &check.measure {
+        required.push(bounded_measure(check, name, measures)?);
     }
     if let Some(text) = &check.must_not_print {
         required.push(Requirement::MustNotPrint { pattern: pattern::compile(text)? });
@@ -180,7 +209,40 @@ fn requirement(
     }
     required.pop().filter(|_| required.is_empty()).ok_or_else(|| {
         let help =
-            "give it one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history` and `run`";
+            "give it one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history`, `measure` and `run`";
         check.mistake("a check requires exactly one thing", help)
     })
+}
+
+fn must_print(
+    check: &Located<document::Check>,
+    text: &Located<String>,
+    host_count: usize,
+) -> Result<Requirement> {
+    let from = check.from.as_ref().map_or(Instant::ZERO, |from| from.instant());
+    let by = check.by.as_ref().map(|by| by.instant());
+    if by.is_some_and(|by| by < from) {
+        return Err(check.mistake("`by` is before `from`, so no line could count", "swap them"));
+    }
+    let at_least = check.at_least.as_ref().map(|quota| quota.of(host_count));
+    if host_count > 0 && at_least.is_some_and(|wanted| wanted > host_count) {
+        let problem = format!("`at_least` is more than this check's {host_count} hosts");
+        return Err(check.mistake(problem, "for a share, write `%` after the number"));
+    }
+    Ok(Requirement::MustPrint { pattern: pattern::compile(text)?, from, at_least, by })
+}
+
+fn bounded_measure(
+    check: &Located<document::Check>,
+    name: &Located<String>,
+    measures: &[Measure],
+) -> Result<Requirement> {
+    if let Some(hosts) = &check.hosts {
+        return Err(hosts.mistake("a measure has its own `hosts`", "move them there"));
+    }
+    let Some(place) = measures.iter().position(|measure| measure.name == name.value) else {
+        let known = measures.iter().map(|measure| measure.name.as_str());
+        return Err(Mistake::unknown(name.bytes.clone(), "measure", name, known));
+    };
+    Ok(Requirement::Measure { place, bounds: measures::read_bounds(check, &measures[place])? })
 }

@@ -20,6 +20,7 @@ pub fn refuse_slips(document: &Document, text: &str) -> Result<()> {
     let patterns =
         (document.checks.iter().flat_map(|check| [&check.must_print, &check.must_not_print]))
             .chain(document.faults.iter().map(|fault| &fault.on_output))
+            .chain(document.measures.0.iter().flat_map(|(_, one)| [&one.from, &one.to, &one.value]))
             .chain(signs.clone().map(|sign| &sign.prints));
     patterns.flatten().try_for_each(refuse_backspace)?;
     let commands =

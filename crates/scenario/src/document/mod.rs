@@ -13,6 +13,7 @@ mod fault;
 mod files;
 mod lifecycle;
 mod located;
+mod measure;
 pub mod parameters;
 mod shadow;
 pub mod units;
@@ -40,6 +41,7 @@ pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
 pub use self::lifecycle::{Ready, RestartPolicy, Runs, Version};
 pub use self::located::{Entries, Located};
+pub use self::measure::{LinkDirection, Measure, Quota};
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
 use self::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Size, Time};
 use self::values::{Account, Address, Feature, Ignored, LinePart, Nodes, Paths, User};
@@ -81,6 +83,9 @@ pub struct Document {
     /// Delays and failures that each seed draws for itself.
     #[schemars(with = "Option<ChaosSection>")]
     pub chaos: Option<Chaos>,
+    /// Figures to take from each run, by name.
+    #[schemars(with = "Option<BTreeMap<String, Measure>>")]
+    pub measures: Entries<Measure>,
     #[schemars(with = "Option<Vec<Check>>")]
     pub checks: Vec<Located<Check>>,
     /// Shadow's options. Those for socket buffers are obeyed, and the rest are ignored.
@@ -150,6 +155,7 @@ impl Document {
         let Self { general, network, dns, host_option_defaults, faults, chaos, checks, .. } = self;
         let mut settings = serde_json::json!([general, host_option_defaults, hosts]);
         strip(&mut settings);
+        let checks = (checks, &self.measures);
         let rest = serde_json::json!([settings, network, dns, chaos, checks, self.experimental]);
         serde_json::json!({ "faults": faults, "churn": self.churn, "rest": rest })
     }
@@ -576,7 +582,7 @@ impl Process {
     }
 }
 
-/// Has one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history` and `run`.
+/// Has one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history`, `measure` and `run`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Check {
@@ -588,6 +594,10 @@ pub struct Check {
     pub must_print: Option<Located<String>>,
     /// With `must_print`: by this time.
     pub by: Option<Located<Time>>,
+    /// With `must_print`: earlier lines don't count.
+    pub from: Option<Located<Time>>,
+    /// With `must_print`: a share of the hosts, such as `90%`, or a number of them, is enough.
+    pub at_least: Option<Located<Quota>>,
     /// A regular expression that no line of output may match.
     pub must_not_print: Option<Located<String>>,
     /// Every process that is expected to end must have ended by this time.
@@ -607,6 +617,19 @@ pub struct Check {
     pub must_reach: Option<Vec<String>>,
     /// The operations that the hosts print, on lines that start with `history:`, must have this property.
     pub history: Option<Consistency>,
+    /// One of `measures`. The keys below give ranges for its figures, such as `..2s`.
+    pub measure: Option<Located<String>>,
+    pub min: Option<Located<String>>,
+    pub p10: Option<Located<String>>,
+    pub p50: Option<Located<String>>,
+    pub p90: Option<Located<String>>,
+    pub p95: Option<Located<String>>,
+    pub p99: Option<Located<String>>,
+    pub max: Option<Located<String>>,
+    pub mean: Option<Located<String>>,
+    pub count: Option<Located<String>>,
+    /// The share of the spans or scrapes, at hosts that were up, that gave a sample.
+    pub reached: Option<Located<String>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]

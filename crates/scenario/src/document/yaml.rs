@@ -23,6 +23,7 @@ const SECTIONS: &[&str] = &[
     "hosts",
     "faults",
     "chaos",
+    "measures",
     "checks",
     "experimental",
 ];
@@ -95,7 +96,8 @@ impl Document {
             [Some(args), after.as_mut(), probe]
         });
         let may_fail = self.chaos.iter_mut().filter_map(|it| it.may_fail.as_mut());
-        of_processes.flatten().chain(optional).chain(may_fail)
+        let measured = self.measures.0.iter_mut().filter_map(|(_, measure)| measure.hosts.as_mut());
+        of_processes.flatten().chain(optional).chain(may_fail).chain(measured)
     }
 }
 
@@ -202,6 +204,7 @@ impl<'de> Visitor<'de> for Sections {
         let (mut general, mut network, mut host_option_defaults) = (None, None, None);
         let (mut hosts, mut faults, mut checks, mut experimental) = (None, None, None, None);
         let mut dns = None;
+        let mut measures = None;
         let mut chaos: Option<ChaosSection> = None;
         while let Some(key) = map.next_key::<String>()? {
             match key.as_str() {
@@ -215,6 +218,7 @@ impl<'de> Visitor<'de> for Sections {
                 // The scenarios of stored runs may have this section, which served only their controls.
                 "written_from" => _ = map.next_value::<IgnoredAny>()?,
                 "parameters" => _ = map.next_value::<IgnoredAny>()?,
+                "measures" => measures = map.next_value()?,
                 "checks" => checks = map.next_value()?,
                 "experimental" => experimental = map.next_value()?,
                 own if own.starts_with("x-") => _ = map.next_value::<IgnoredAny>()?,
@@ -231,6 +235,7 @@ impl<'de> Visitor<'de> for Sections {
             faults: faults.unwrap_or_default(),
             churn: Vec::new(),
             chaos: chaos.and_then(|section| section.0),
+            measures: measures.unwrap_or_default(),
             checks: checks.unwrap_or_default(),
             experimental: experimental.unwrap_or_default(),
         })

@@ -224,6 +224,7 @@ impl<'a> Variant<'a> {
                     let without = || json!(Chaos { may_fail: None, ..chaos.clone() });
                     self.with_hosts(whole, "may_fail", chaos.may_fail.as_ref()).unwrap_or_else(without)
                 }),
+                "measures": self.measures(),
                 "checks": Vec::from_iter(checks),
                 "experimental": document.experimental,
             }))
@@ -246,6 +247,17 @@ impl<'a> Variant<'a> {
             self.with_hosts(json!(churn), "hosts", churn.hosts.as_ref())
         });
         written.collect()
+    }
+
+    /// Those that have a host left.
+    fn measures(&self) -> Map<String, Value> {
+        let all = self.scenario.document.measures.0.iter().zip(self.scenario.measures());
+        let left = all.filter(|(_, read)| self.hosts.iter().any(|&host| read.has_host(host)));
+        left.filter_map(|((name, written), _)| {
+            let written = self.with_hosts(json!(written), "hosts", written.hosts.as_ref())?;
+            Some((name.value.clone(), written))
+        })
+        .collect()
     }
 
     fn could_fail(&self, check: &crate::Check) -> bool {

@@ -174,7 +174,7 @@ fn checks_are_read() {
     let scenario = parse(&format!("{hosts}{checks}")).unwrap();
     let [first, second_check, third, fourth] = scenario.checks() else { panic!() };
     assert_eq!(first.hosts, [HostId(1), HostId(3)]);
-    assert!(matches!(&first.requirement, Requirement::MustPrint { pattern, by }
+    assert!(matches!(&first.requirement, Requirement::MustPrint { pattern, by, .. }
         if pattern.is_match(b"ready 7") && *by == Some(second(5))));
     assert_eq!((second_check.name.as_str(), second_check.hosts.len()), ("calm", 900));
     assert!(matches!(third.requirement, Requirement::Deadline(at) if at == second(60)));

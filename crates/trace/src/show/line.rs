@@ -143,6 +143,10 @@ impl Line<'_> {
             Event::NeverWoken { process } => {
                 write!(f, "[{process}] --- its main thread has waited for another in vain ---")
             }
+            Event::Scraped { measure, lines, .. } => {
+                let quoted = lines[..lines.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "--- a scrape for {} gives \"{quoted}\" ---", measure.escape_debug())
+            }
             Event::Unflushed { process, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it never flushes \"{quoted}\" ---")

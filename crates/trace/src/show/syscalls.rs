@@ -243,6 +243,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::NeverWoken { .. }
             | Event::Said { .. }
             | Event::Unflushed { .. }
+            | Event::Scraped { .. }
             | Event::LogUnopened { .. }
             | Event::Shared { .. }
             | Event::ExitSite { .. }

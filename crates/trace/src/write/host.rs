@@ -26,7 +26,7 @@ pub(super) struct HostWriter {
     chunks: Vec<u8>,
     hasher: HostHasher,
     is_verdict_only: bool,
-    /// With less than [`Detail::Full`], this makes the stream that is stored, of the events alone.
+    /// For a draft that has only events, this makes the stream that is stored, of the events alone.
     events: Option<Box<Encoder>>,
     pub summary: HostSummary,
     folder: HostFolder,
@@ -48,7 +48,8 @@ impl HostWriter {
             chunks: Vec::new(),
             hasher: HostHasher::default(),
             is_verdict_only: detail == Detail::VerdictOnly,
-            events: (detail != Detail::Full).then(|| Box::new(Encoder::new(false))),
+            events: matches!(detail, Detail::DigestOnly | Detail::VerdictOnly)
+                .then(|| Box::new(Encoder::new(false))),
             summary: HostSummary::default(),
             folder: HostFolder::new(hosts_folder.join(name)),
         })

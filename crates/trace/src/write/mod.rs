@@ -43,7 +43,9 @@ pub enum Detail {
     /// The draft has only events, which are all that a verdict reads, and even those are deleted
     /// when it is published. That makes no run, but a folder with [`layout::DIGEST_ONLY`].
     DigestOnly,
-    /// The same, but nothing is hashed, so the digest says nothing, and `hosts/` stays empty.
+    /// The same, but the draft has all records, for a verdict that measures links.
+    DigestAfterAllRecords,
+    /// As [`Self::DigestOnly`], but nothing is hashed, so the digest says nothing, and `hosts/` stays empty.
     VerdictOnly,
 }
 

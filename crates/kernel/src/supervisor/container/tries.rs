@@ -2,9 +2,7 @@
 
 use core::net::SocketAddr;
 
-use tidelock_net::{
-    self as net, Family, Protocol, SendFlags, SocketId, State, drain_into, fill_from,
-};
+use tidelock_net::State;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::container::{ProbeAction, curl_words};
 
@@ -12,10 +10,9 @@ use super::grpc;
 use super::http::{self, Url};
 use crate::prelude::*;
 use crate::process;
+use crate::supervisor::dialogue::Dialogue;
 use crate::supervisor::readiness;
 
-/// No thread waits on a probe's socket. It is looked at after this long, and then ever less often.
-const FIRST_PAUSE: Span = Span::from_millis(1);
 /// As in Go's HTTP client.
 const MAX_REQUESTS: u32 = 10;
 
@@ -30,12 +27,8 @@ pub struct Exchange {
     action: ProbeAction,
     /// The URL of HTTPS to which a redirect has led, in an image with no curl. Only the connection can be tried.
     unreachable: Option<String>,
-    socket: SocketId,
-    unsent: Vec<u8>,
-    received: Vec<u8>,
+    dialogue: Dialogue,
     requests: u32,
-    since: Instant,
-    next_look: Instant,
 }
 
 /// What a server's bytes amount to so far.
@@ -72,22 +65,8 @@ impl Try {
                 (*port, grpc::request(&format!("{address}:{port}"), service))
             }
         };
-        let (since, stack) = (kernel.now, &mut kernel.network.stack);
-        let socket = stack.open(Family::V4, Protocol::Tcp);
-        let _in_progress = stack.connect(since, socket, SocketAddr::from((address, port)));
-        let (received, next_look) = (Vec::new(), since);
-        let (unreachable, requests) = (None, 1);
-        Self::Exchange(Exchange {
-            place,
-            action,
-            unreachable,
-            socket,
-            unsent,
-            received,
-            requests,
-            since,
-            next_look,
-        })
+        let dialogue = Dialogue::begin(kernel, SocketAddr::from((address, port)), unsent);
+        Self::Exchange(Exchange { place, action, unreachable: None, dialogue, requests: 1 })
     }
 
     pub fn on_exit(&mut self, ended: Pid, how: Status) {
@@ -98,7 +77,11 @@ impl Try {
     }
 
     pub fn next_look(&self) -> Instant {
-        if let Self::Exchange(exchange) = self { exchange.next_look } else { Instant::NEVER }
+        if let Self::Exchange(exchange) = self {
+            exchange.dialogue.next_look
+        } else {
+            Instant::NEVER
+        }
     }
 
     /// Returns whether it has succeeded, once that is known.
@@ -132,7 +115,7 @@ impl Try {
         match self {
             Self::Command { pid, status: None } => readiness::kill_try(kernel, pid),
             Self::Command { .. } | Self::Nothing => {}
-            Self::Exchange(exchange) => kernel.network.stack.close(kernel.now, exchange.socket),
+            Self::Exchange(exchange) => exchange.dialogue.close(kernel),
         }
     }
 }
@@ -158,34 +141,21 @@ impl Exchange {
     }
 
     fn advance(&mut self, kernel: &mut Kernel) -> Answer {
-        let (now, stack, socket) = (kernel.now, &mut kernel.network.stack, self.socket);
-        if self.next_look <= now {
-            self.next_look = now + FIRST_PAUSE.max(now - self.since);
-        }
-        match (stack.state(socket), &self.action) {
+        match (self.dialogue.look(kernel), &self.action) {
             (State::SynSent, _) => return Answer::Incomplete,
             (state, ProbeAction::Connect { .. }) => {
                 return Answer::Final { is_success: state != State::Closed };
             }
             _ => {}
         }
-        if !self.unsent.is_empty() {
-            let (length, flags) = (self.unsent.len(), SendFlags::default());
-            let sent = stack.send(now, socket, length, flags, fill_from(&self.unsent));
-            self.unsent.drain(..sent.unwrap_or(0));
-        }
-        let has_ended = loop {
-            match stack.receive(now, socket, usize::MAX, None, drain_into(&mut self.received)) {
-                Ok(1..) => {}
-                other => break other != Err(net::Error::WouldBlock),
-            }
-        };
+        let has_ended = self.dialogue.transfer(kernel);
+        let (received, stack) = (&self.dialogue.received, &kernel.network.stack);
         let answer = match &self.action {
             ProbeAction::Get { port, path, .. } => {
                 let asked = Url { is_https: false, port: *port, path: path.clone() };
-                http::answer(&self.received, has_ended, &format!("{}", stack.addresses().0), &asked)
+                http::answer(received, has_ended, &format!("{}", stack.addresses().0), &asked)
             }
-            _ => grpc::answer(&self.received),
+            _ => grpc::answer(received),
         };
         match answer {
             Answer::Incomplete if has_ended => Answer::Final { is_success: false },

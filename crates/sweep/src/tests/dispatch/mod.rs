@@ -110,6 +110,7 @@ fn result(seed: u64, worker: &str, took: Duration, is_rerun: bool) -> Body {
         sometimes: BTreeMap::new(),
         allowed: Default::default(),
         tested: Default::default(),
+        measures: Vec::new(),
         consequences: Default::default(),
         worker: worker.into(),
         is_rerun,

@@ -1,0 +1,48 @@
+//! Takes the scenario's measures from a run's records. Each host's are read once, for all measures, and in parallel.
+
+mod checks;
+mod downtime;
+mod host;
+mod spans;
+
+use rayon::prelude::*;
+use tidelock_protocol::{HostId, Instant};
+use tidelock_scenario::measures::{Dimension, Measure, Source};
+use tidelock_trace::{Cursor, Measured, Result, Tally, Unit};
+
+pub use self::checks::{MEASURE_CLAIM, figure, judge, show_figure};
+use self::host::{Gathered, HostFindings};
+
+/// Returns what each of the `measures` gives in a run of so many `hosts`, which `ended` then.
+pub fn take<'a>(
+    measures: &[Measure],
+    hosts: usize,
+    ended: Instant,
+    records: impl Fn(HostId) -> Cursor<'a> + Sync,
+) -> Result<Vec<Measured>> {
+    let read = |host| HostFindings::read(measures, host, ended, records(host));
+    let hosts = (0..hosts as u32).into_par_iter().map(HostId).map(read);
+    let hosts = hosts.collect::<Result<Vec<_>>>()?;
+    let summarise = |(place, measure): (usize, &Measure)| {
+        let (mut samples, mut tally) = (Vec::new(), Tally::default());
+        for host in &hosts {
+            let Gathered { samples: own, tally: others, .. } = &host.gathered[place];
+            samples.extend(own);
+            tally += *others;
+        }
+        if let Source::Spans(rules) = &measure.source {
+            (samples, tally) = spans::pair(measure, rules, &hosts, place, ended);
+        }
+        Measured::of(&measure.name, unit_of(measure), &mut samples, tally)
+    };
+    Ok(measures.par_iter().enumerate().map(summarise).collect())
+}
+
+fn unit_of(measure: &Measure) -> Unit {
+    match measure.scale.dimension {
+        Dimension::Number => Unit::None,
+        Dimension::Time => Unit::Nanoseconds,
+        Dimension::Size => Unit::Bytes,
+        Dimension::Bandwidth => Unit::BitsPerSecond,
+    }
+}

@@ -1,0 +1,121 @@
+//! Pairs the lines that begin spans with those that end them.
+//!
+//! A line ends its host's own open span with that id. If there is none, it ends the first that any host began with
+//! that id, once for each host. A span that is never ended is held against its host only if that was up, and the run
+//! went on, for as long as the span may take: `within`, or else the longest sample.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_scenario::measures::{Measure, Spans};
+use tidelock_trace::Tally;
+
+use super::downtime::Downtime;
+use super::host::{HostFindings, Mark};
+
+/// The first line that began each span, and its host.
+type Origins<'a> = BTreeMap<&'a [u8], (Instant, HostId)>;
+
+struct Pairing<'a> {
+    measure: &'a Measure,
+    rules: &'a Spans,
+    samples: Vec<f64>,
+    tally: Tally,
+}
+
+/// What a host has left undone.
+struct Remainder<'a> {
+    /// When it began those of its own that it never ended.
+    open: Vec<Instant>,
+    /// The ids that it has begun or ended.
+    seen: BTreeSet<&'a [u8]>,
+}
+
+/// `place` is that of the `measure` among all.
+pub fn pair(
+    measure: &Measure,
+    rules: &Spans,
+    hosts: &[HostFindings],
+    place: usize,
+    ended: Instant,
+) -> (Vec<f64>, Tally) {
+    let marks = |host: HostId| &hosts[host.index()].gathered[place].marks;
+    let mut pairing = Pairing { measure, rules, samples: Vec::new(), tally: Tally::default() };
+    let mut origins = Origins::new();
+    for host in (0..hosts.len() as u32).map(HostId).filter(|_| !rules.same_host) {
+        for mark in marks(host).iter().filter(|mark| mark.is_start) {
+            pairing.tally.repeated += u64::from(origins.contains_key(&*mark.id));
+            let first = origins.entry(&mark.id).or_insert((mark.at, host));
+            *first = (mark.at, host).min(*first);
+        }
+    }
+    let of_host = |&host: &HostId| {
+        let downtime = &hosts[host.index()].downtime;
+        (downtime, pairing.read_host(marks(host), downtime, &origins))
+    };
+    let remainders = Vec::from_iter(measure.hosts.iter().map(of_host));
+
+    let Pairing { samples, mut tally, .. } = pairing;
+    let longest = samples.iter().copied().reduce(f64::max).map_or(0, |longest| longest as u64);
+    let allowed = rules.within.unwrap_or(Span::from_nanos(longest));
+    for (downtime, Remainder { open, seen }) in remainders {
+        let unseen = origins.iter().filter(|(id, _)| !seen.contains(*id)).map(|(_, first)| first.0);
+        let own = open.into_iter().filter(|_| rules.same_host);
+        for start in own.chain(unseen).filter(|start| measure.between.contains(start)) {
+            if downtime.touches(start..=start + allowed) {
+                tally.away += 1;
+            } else if start + allowed > ended {
+                tally.cut_off += 1;
+            } else {
+                tally.missed += 1;
+            }
+        }
+    }
+    (samples, tally)
+}
+
+impl Pairing<'_> {
+    fn read_host<'a>(
+        &mut self,
+        marks: &'a [Mark],
+        downtime: &Downtime,
+        origins: &Origins<'_>,
+    ) -> Remainder<'a> {
+        let (mut open, mut abandoned) = (BTreeMap::<&[u8], Instant>::new(), Vec::new());
+        let mut seen = BTreeSet::new();
+        for &Mark { at, ref id, is_start } in marks {
+            if is_start {
+                seen.insert(&**id);
+                match open.get(&**id) {
+                    Some(&start) if !downtime.touches(start..=at) => {
+                        self.tally.repeated += u64::from(self.rules.same_host);
+                    }
+                    _ => abandoned.extend(open.insert(id, at)),
+                }
+            } else if let Some(start) = open.remove(&**id) {
+                self.end(start, at, downtime);
+            } else if let Some(&(start, _)) = origins.get(&**id)
+                && start <= at
+                && seen.insert(id)
+            {
+                self.end(start, at, downtime);
+            }
+        }
+        abandoned.extend(open.into_values());
+        Remainder { open: abandoned, seen }
+    }
+
+    fn end(&mut self, start: Instant, end: Instant, downtime: &Downtime) {
+        if !self.measure.between.contains(&start) {
+            return;
+        }
+        let deadline = self.rules.within.map_or(Instant::NEVER, |within| start + within);
+        if downtime.touches(start..=end.min(deadline)) {
+            self.tally.away += 1;
+        } else if end > deadline {
+            self.tally.missed += 1;
+        } else {
+            self.samples.push((end - start).as_nanos() as f64);
+        }
+    }
+}

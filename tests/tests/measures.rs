@@ -1,0 +1,306 @@
+//! Measures, and the checks that bound them. The oracles are computed plainly from what `trace` prints.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+use tidelock_tests::{Bench, Ended, driftnet, edited};
+
+/// Each peer gets each of five messages after a delay of its own drawing, and says how large it was.
+const GOSSIP: &str = r#"
+general: { stop_time: 30s }
+hosts:
+  source: { processes: [{ path: sh, args: [-c, 'for m in 1 2 3 4 5; do sleep 2; echo publish m$m; done'] }] }
+  peer:
+    count: 6
+    processes:
+      - path: bash
+        args: [-c, 'for m in 1 2 3 4 5; do sleep 2; n=$((SRANDOM % 9000 + 100)); (sleep ${n}e-4; echo got m$m size=$n.5; echo got m$m) & done; wait']
+measures:
+  spread: { from: 'publish (\w+)', to: 'got (\w+)', hosts: peer }
+  size: { value: 'size=(\S+)', unit: KiB }
+"#;
+
+const FIGURES: [(&str, usize); 7] =
+    [("min", 0), ("p10", 10), ("p50", 50), ("p90", 90), ("p95", 95), ("p99", 99), ("max", 100)];
+
+fn lines(ended: Ended) -> Vec<Value> {
+    ended.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn measures(bench: &Bench, arguments: &str) -> BTreeMap<String, Value> {
+    let rows = lines(bench.tidelock(&format!("measures {arguments} --json")));
+    rows.into_iter().map(|row| (row["measure"].as_str().unwrap().into(), row)).collect()
+}
+
+#[track_caller]
+fn assert_figures(row: &Value, mut samples: Vec<f64>, error: f64) {
+    samples.sort_by(f64::total_cmp);
+    assert_eq!(row["count"], samples.len(), "{row}");
+    for (key, percent) in FIGURES {
+        let has_enough = |&(place, _): &(usize, _)| (place + 1) * 100 >= percent * samples.len();
+        let exact = samples.iter().enumerate().find(has_enough).unwrap().1;
+        assert!(
+            (row[key].as_f64().unwrap() - exact).abs() <= error * exact,
+            "{key}: {exact} {row}"
+        );
+    }
+    let mean = samples.iter().sum::<f64>() / samples.len() as f64;
+    assert!((row["mean"].as_f64().unwrap() - mean).abs() <= 1e-9 * mean);
+}
+
+/// Returns the spreads and the sizes in the output of a run or a store of [`GOSSIP`].
+fn gossip_samples(bench: &Bench, place: &str) -> (Vec<f64>, Vec<f64>) {
+    let (mut published, mut spreads, mut sizes) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for line in lines(bench.tidelock(&format!("trace output {place} --json")).expect(0)) {
+        let time = line["time_ns"].as_f64().unwrap();
+        match Vec::from_iter(line["text"].as_str().unwrap().split([' ', '=']))[..] {
+            ["publish", id] => _ = published.insert(format!("{} {id}", line["seed"]), time),
+            ["got", id, "size", size] => {
+                spreads.push(time - published[&format!("{} {id}", line["seed"])]);
+                sizes.push(size.parse::<f64>().unwrap() * 1024.0);
+            }
+            _ => {}
+        }
+    }
+    (spreads, sizes)
+}
+
+/// Each script is the one process of a host, which may be down at the end.
+fn scripts(scripts: &[(&str, &str)], rest: &str) -> String {
+    let host = |&(name, script): &(&str, &str)| {
+        let args = json!(["-c", format!("{script}; exec sleep infinity")]);
+        format!(
+            "  {name}: {{ processes: [{{ path: sh, args: {args}, expected_final_state: running }}] }}\n"
+        )
+    };
+    format!(
+        "general: {{ stop_time: 20s }}\nhosts:\n{}{rest}",
+        String::from_iter(scripts.iter().map(host))
+    )
+}
+
+fn tally(row: &Value) -> [u64; 5] {
+    ["count", "missed", "away", "cut_off", "repeated"].map(|key| row[key].as_u64().unwrap())
+}
+
+#[test]
+fn a_run_has_the_exact_percentiles_of_its_output_and_its_digest_is_unchanged() {
+    let bench = Bench::default();
+    bench.run(GOSSIP.split("measures:").next().unwrap(), "plain", "--workers 1").expect(0);
+    bench.tidelock("measures plain").expect(2).says("nothing was measured");
+    bench.run(GOSSIP, "run", "--workers 3").expect(0).says("spread ");
+    assert_eq!(bench.digest("run"), bench.digest("plain"));
+
+    let (rows, (spreads, sizes)) = (measures(&bench, "run"), gossip_samples(&bench, "run"));
+    assert_eq!(tally(&rows["spread"]), [30, 0, 0, 0, 0]);
+    assert_figures(&rows["spread"], spreads, 0.0);
+    assert_figures(&rows["size"], sizes, 0.0);
+    assert_eq!(measures(&bench, "plain --with scenario.yaml"), rows);
+    bench.tidelock("replay run").expect(0);
+
+    let csv = bench.tidelock("measures run --csv").expect(0);
+    assert!(csv.stdout.starts_with("measure,unit,count,min,p10,p50,"));
+    csv.says(&format!("\nspread,ns,30,{},", rows["spread"]["min"]));
+    let written = bench.tidelock("trace scenario run").expect(0).stdout;
+    bench.run(&written, "again", "").expect(0);
+    assert_eq!(measures(&bench, "again"), rows);
+}
+
+#[test]
+fn a_store_merges_its_runs_whether_their_traces_are_kept_expired_or_screened() {
+    let bench = Bench::default();
+    bench.write("s.yaml", GOSSIP);
+    bench.tidelock("sweep s.yaml --seeds 1..8 --store store --jobs 2").expect(0);
+    let (rows, (spreads, sizes)) = (measures(&bench, "store"), gossip_samples(&bench, "store"));
+    assert_figures(&rows["spread"], spreads, 0.004);
+    assert_figures(&rows["size"], sizes, 0.004);
+
+    bench.tidelock("run s.yaml --seed 8 --out run").expect(0);
+    let each = lines(bench.tidelock("measures store --each-run --json").expect(0));
+    assert_eq!((each.len(), &each[14]["p90"]), (16, &measures(&bench, "run")["spread"]["p90"]));
+
+    bench.tidelock("collect store --expire-after 0s").expect(0);
+    bench.tidelock("measures store").expect(0).says("8 expired");
+    assert_eq!(measures(&bench, "store"), rows);
+    bench.tidelock("sweep s.yaml --seeds 1..8 --store screened --screen --jobs 2").expect(0);
+    assert_eq!(measures(&bench, "screened"), rows);
+}
+
+#[test]
+fn links_are_measured_as_their_packets_show_even_if_no_trace_is_kept() {
+    let bench = Bench::default();
+    let links = "measures:
+  up: { link: up, hosts: relay, between: 1s..4s, every: 500ms }
+  down: { link: down, hosts: relay, between: 1s..4s, every: 500ms }\n";
+    let scenario =
+        edited(&driftnet("small.yaml"), &[("15 s", "5 s"), ("  seed: 41\n", "")]) + links;
+    bench.run(&scenario, "run", "").expect(0);
+    let (rows, packets) =
+        (measures(&bench, "run"), lines(bench.tidelock("trace packets run --json")));
+    let hosts = bench.json("run/manifest.json")["hosts"].as_array().unwrap().clone();
+    let relays = hosts.iter().map(|host| &host["name"]);
+    let relays = Vec::from_iter(relays.filter(|name| name.as_str().unwrap().starts_with("relay")));
+    for (name, host, end) in [("up", "src", "up_end_ns"), ("down", "dst", "down_end_ns")] {
+        let rate = |relay: &Value, half_second: u64| {
+            let own = packets.iter().filter(|packet| {
+                packet[host] == *relay
+                    && packet[end].as_u64().map(|ns| ns / 500_000_000) == Some(half_second)
+            });
+            own.map(|packet| packet["bytes"].as_u64().unwrap() * 16).sum::<u64>() as f64
+        };
+        let rates = relays.iter().flat_map(|relay| (2..8).map(move |period| rate(relay, period)));
+        assert_figures(&rows[name], rates.collect(), 0.0);
+        assert!(rows[name]["max"].as_f64() > Some(0.0));
+    }
+    bench.run(&scenario, "brief", "--digest-only").expect(0);
+    assert_eq!(measures(&bench, "brief"), rows);
+    bench.tidelock("sweep scenario.yaml --seeds 1..3 --store exact --jobs 2").expect(0);
+    bench.tidelock("sweep scenario.yaml --seeds 1..3 --store screened --screen --jobs 2").expect(0);
+    assert_eq!(measures(&bench, "screened"), measures(&bench, "exact"));
+}
+
+#[test]
+fn a_host_that_was_down_meanwhile_is_counted_apart_and_one_that_was_up_is_not_excused() {
+    let hosts = [
+        ("source", "sleep 2; echo publish a; sleep 17.5; echo publish b"),
+        ("quick", "sleep 3; echo got a"),
+        ("rebooted", "sleep 3; echo got a"),
+        ("gone", "sleep 3; echo got a"),
+        ("deaf", "true"),
+        ("deaf-then-rebooted", "true"),
+    ];
+    let rest = r"
+faults:
+  - { do: crash, at: 2.5s, for: 1s, hosts: rebooted }
+  - { do: crash, at: 1s, hosts: gone }
+  - { do: crash, at: 10s, for: 1s, hosts: deaf-then-rebooted }
+measures:
+  spread: { from: 'publish (\w+)', to: 'got (\w+)' }
+  early: { from: 'publish (\w+)', to: 'got (\w+)', between: 0s..10s, within: 400ms }
+";
+    let bench = Bench::default();
+    bench.run(&scripts(&hosts, rest), "run", "").expect(0);
+    let rows = measures(&bench, "run");
+    assert_eq!(tally(&rows["spread"]), [1, 2, 3, 4, 0]);
+    assert_eq!(tally(&rows["early"]), [0, 4, 1, 0, 0]);
+}
+
+#[test]
+fn hosts_that_number_their_own_requests_are_not_mixed_up() {
+    let hosts = [
+        ("a", "sleep 1; echo ask 1; sleep 1; echo answer 1; echo ask 1; sleep 3; echo answer 1"),
+        (
+            "b",
+            r"sleep 4; echo ask 1; sleep 1; echo ask 1; sleep 1; printf '\033[1manswer 1\033[0m\n'; echo ask 2",
+        ),
+    ];
+    let rest = r"measures: { wait: { from: 'ask (\S+)', to: 'answer (\S+)', same_host: true } }";
+    let bench = Bench::default();
+    bench.run(&scripts(&hosts, rest), "run", "").expect(0);
+    let wait = &measures(&bench, "run")["wait"];
+    assert_eq!(tally(wait), [3, 1, 0, 0, 1]);
+    assert_eq!(
+        ["min", "p50", "max"].map(|key| wait[key].as_u64().unwrap() / 1_000_000_000),
+        [1, 2, 3]
+    );
+}
+
+#[test]
+fn a_bound_decides_the_run_and_no_samples_are_no_pass() {
+    let judge = |to: &str, check: &str| {
+        let scenario = format!(
+            r"general: {{ stop_time: 10s }}
+hosts:
+  source: {{ processes: [{{ path: echo, args: publish m1, start_time: 1s }}] }}
+  peer: {{ count: 10, processes: [{{ path: sh, args: [-c, 'sleep 1; sleep {{index+1}}e-1; echo got m1 v=x'] }}] }}
+measures:
+  spread: {{ from: 'publish (\w+)', to: '{to} (\w+)' }}
+  never: {{ value: 'took (\d+)' }}
+  garbled: {{ value: 'v=(\w+)' }}
+checks: [{{ {check} }}]"
+        );
+        Bench::default().run(&scenario, "run", "")
+    };
+    judge("got", "measure: spread, p90: 850ms..950ms, reached: 100%.., count: 10..10").expect(0);
+    judge("got", "measure: spread, p90: ..850ms").expect(1).says("p90 is 90");
+    judge("got", "measure: spread, min: 0.2s..").expect(1).says("min is 10");
+    judge("lost", "measure: spread, reached: 1%..").expect(1).says("reached is 0%");
+    judge("lost", "measure: spread, p99: ..1h").expect(1).says("has no sample, and 10 were missed");
+    judge("got", "measure: never, max: ..5").expect(1).says("seed 1 undecided");
+    judge("got", "measure: never, count: ..5").expect(1).says("seed 1 undecided");
+    judge("got", "measure: garbled, max: ..5")
+        .expect(1)
+        .says("10 values of garbled are no numbers");
+    for (check, mistake) in [
+        ("measure: spred, p90: ..1s", "spread"),
+        ("measure: spread, p90: 1s", "`..2s` for at most that"),
+        ("measure: spread, p90: ..950", "is no range for p90"),
+        ("measure: spread, p90: ..3MB", "is no range for p90"),
+        ("measure: spread", "sets no bound"),
+        ("measure: never, reached: 9%..", "only a span or a scrape"),
+        ("must_print: got, p90: ..1s", "`p90` goes with `measure`"),
+    ] {
+        judge("got", check).expect(2).says(mistake);
+    }
+}
+
+#[test]
+fn a_share_of_the_hosts_may_be_enough_and_early_lines_need_not_count() {
+    let judge = |check: &str| {
+        let scenario = format!(
+            "general: {{ stop_time: 60s }}
+hosts: {{ peer: {{ count: 20, processes: [{{ path: sh, args: [-c, 'echo it; sleep 20; echo got it; exec sleep infinity'], expected_final_state: running }}] }} }}
+faults: [{{ do: crash, at: 10s, hosts: peer, pick: 1 }}]
+checks: [{{ must_print: it, by: 30s }}, {{ must_print: it, by: 30s, {check} }}]"
+        );
+        Bench::default().run(&scenario, "run", "")
+    };
+    judge("at_least: 100%").expect(0);
+    judge("from: 15s, at_least: 95%").expect(0);
+    judge("from: 15s, at_least: 19").expect(0);
+    judge("from: 15s, at_least: 95.1%").expect(1).says("19 of 20 hosts printed one, and 20 must");
+    judge("from: 25s, at_least: 1").expect(1).says("0 of 20 hosts");
+    judge("at_least: 90").expect(2).says("more than this check's 20 hosts");
+    judge("at_least: 0%").expect(2).says("above zero");
+    judge("from: 31s").expect(2).says("`by` is before `from`");
+}
+
+#[test]
+fn metrics_are_scraped_from_each_host_through_its_power_cuts() {
+    const SERVER: &str = r#"
+import http.server, sys, time
+class Metrics(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        page = 'peers_total 99\n# HELP peers\npeers{way="in",note="a} b"} 3\npeers{way="out"} 4e0 17\n'
+        page += 'peers{way="no"} 0\n' * 500 + f'sent {round(time.time()) * 1000}\n'
+        self.send_response(200 if self.path == '/metrics' else 404)
+        if sys.argv[1] == '1':
+            self.send_header('Transfer-Encoding', 'chunked')
+            page = ''.join(f'{len(part):x}\r\n{part}\r\n' for part in (page[:33], page[33:], ''))
+        self.end_headers()
+        self.wfile.write(page.encode())
+http.server.HTTPServer(('', 9090), Metrics).serve_forever()
+"#;
+    let scenario = r#"
+general: { stop_time: 45s }
+hosts: { node: { count: 2, processes: [{ path: python3, args: 'server.py {index}', working_directory: /scenario, expected_final_state: running }] } }
+faults: [{ do: crash, at: 15s, for: 10s, hosts: node0 }]
+measures:
+  peers: { scrape: 'http://localhost:9090/metrics', metric: peers }
+  inbound: { scrape: 'http://{address}:9090/metrics', metric: 'peers{way="in"}', every: 20s }
+  sent: { scrape: 'http://localhost:9090/metrics', metric: sent, rate: true, unit: B }
+  misspelt: { scrape: 'http://localhost:9090/metric', metric: peers }
+"#;
+    let bench = Bench::default();
+    bench.write("server.py", SERVER);
+    bench.run(scenario, "run", "--workers 1").expect(0);
+    bench.tidelock("measures run").expect(1).says("misspelt: undecided");
+    let rows = measures(&bench, "run");
+    let seen =
+        |name: &str| (tally(&rows[name]), rows[name]["min"].as_u64(), rows[name]["max"].as_u64());
+    assert_eq!(seen("peers"), ([7, 0, 1, 0, 0], Some(7), Some(7)));
+    assert_eq!(seen("inbound"), ([3, 0, 1, 0, 0], Some(3), Some(3)));
+    assert_eq!(seen("sent"), ([4, 0, 2, 0, 0], Some(1000), Some(1000)));
+    assert_eq!(seen("misspelt"), ([0, 7, 1, 0, 0], None, None));
+    bench.tidelock("replay run --workers 2 --disturb").expect(0);
+}

@@ -169,6 +169,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Does a stranger's system run at the first try?](first-try.md): a trial of twenty systems.
 - [Starting from a Compose file](compose.md): the importer, and scenarios with no wrapper scripts.
 - [Kubernetes manifests and registries](kubernetes.md): a pod as a host, what is refused, and pulling with skopeo.
+- [The composer](composer.md): Antithesis's test commands, run by a guest.
 - [Where a host differs from a container](container-guards.md): stopping by name at the moment at which it matters.
 - [A container's command as process 1](namespaces-of-ids.md): ids are translated at the boundary, and adoption changes no verdict.
 - [A first reading](first-reading.md): whether a new reader can explain the code, and add a syscall to it.

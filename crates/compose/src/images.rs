@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use tidelock_inputs::{Fact, ImageConfig, Listing, Reference, Source, StoredImage, is_oci_layout};
-use tidelock_scenario::{Date, antithesis};
+use tidelock_scenario::Date;
 
 use crate::accounts::Accounts;
 use crate::engines::{Engines, Saved};
@@ -26,8 +26,9 @@ pub struct Image {
     pub config: ImageConfig,
     pub created: Option<Date>,
     pub accounts: Accounts,
-    pub uses_sdk: bool,
-    pub has_test_commands: bool,
+    pub marks: crate::sdk::Marks,
+    /// What its templates for Antithesis hold.
+    pub test_files: Vec<String>,
     files: Source,
 }
 
@@ -340,8 +341,8 @@ impl<'a> Images<'a> {
                 config: image.config.clone(),
                 created: image.created.as_deref().and_then(|text| text.parse().ok()),
                 accounts,
-                uses_sdk: crate::sdk::is_in_image(&files),
-                has_test_commands: has(&files, antithesis::TEST_COMMANDS)?,
+                marks: crate::sdk::in_image(&files),
+                test_files: crate::composer::test_files(&files),
                 files,
             };
             self.opened.insert(location.clone(), opened.into());

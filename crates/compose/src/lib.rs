@@ -6,6 +6,7 @@
 //! name. A key that nobody thought of can't be dropped in silence.
 
 mod accounts;
+mod composer;
 mod container;
 mod engines;
 mod env_file;
@@ -36,6 +37,7 @@ use crate::images::{Found, Images};
 use crate::omissions::Omissions;
 use crate::project::Project;
 pub use crate::registry::Pull;
+use crate::sdk::Marks;
 use crate::service::{Roles, Translator};
 
 /// Long enough for a chain of several health checks at Docker's default interval of 30 s.
@@ -169,11 +171,8 @@ fn finish(
     mut omissions: Omissions,
     options: &Options,
 ) -> Result<Imported> {
-    for (name, _) in images.iter().filter(|(_, image)| image.has_test_commands) {
-        let reason = "these test commands are not run, and until they are no run passes";
-        omissions.add(name, tidelock_scenario::antithesis::TEST_COMMANDS, reason);
-    }
-    let uses_sdk = sdk::is_used(&document["hosts"], images, directory);
+    let marks = sdk::in_project(&document["hosts"], images, directory);
+    composer::add(&mut document, (images, directory), marks == Marks::Setup, &mut omissions);
     let out_directory = absolute(&options.out_directory)?;
     let folder = Some(relative_to(&out_directory, directory)).filter(|way| way != ".");
     document["general"]["folder"] = json!(folder);
@@ -181,7 +180,7 @@ fn finish(
     let built = images.values().filter_map(|image| image.created).map(Date::rounded_up_to_hour);
     document["general"]["date"] = json!(built.fold(Date::day_of(SystemTime::now()), Date::max));
     let mut checks = tree::list(document["checks"].take());
-    checks.extend(uses_sdk.then(|| json!({ "assertions": "antithesis" })));
+    checks.extend((marks > Marks::None).then(|| json!({ "assertions": "antithesis" })));
     document["checks"] = checks.into();
     let omissions = omissions.lines();
     Ok(Imported {

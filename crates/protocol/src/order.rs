@@ -66,6 +66,15 @@ pub enum Task {
         process: u32,
         timeout: Option<Span>,
     },
+    /// As `Run`, but the command belongs to the process's service, and its failure fails the run.
+    Exec {
+        process: u32,
+        timeout: Option<Span>,
+    },
+    /// Kills the commands with the same words that the same host has ordered by `Exec`.
+    Interrupt {
+        process: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,6 +41,7 @@ mod simulator;
 mod snapshots;
 mod strikes;
 mod struck;
+mod test_commands;
 mod transcript;
 mod verdict;
 mod warm_state;

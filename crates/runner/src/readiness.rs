@@ -94,6 +94,7 @@ pub(crate) fn start_of(run: &Finished) -> Start {
         }
     }
     let strikes = run.hosts.iter().flat_map(|host| &host.strikes);
-    let harms = strikes.filter(|(_, strike)| strike.fault != HostFault::Sync);
+    let harms =
+        strikes.filter(|(_, strike)| !matches!(strike.fault, HostFault::Sync | HostFault::Quiet));
     Start { first_strike: harms.map(|&(at, _)| at).min(), ..start }
 }

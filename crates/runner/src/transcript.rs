@@ -10,7 +10,7 @@ use tidelock_protocol::text::is_control;
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::reports::{Reading, ReportKind};
-use tidelock_trace::summary::End;
+use tidelock_trace::summary::{Command, End};
 use tidelock_trace::{Cursor, Lines};
 
 use crate::checks::excerpt;
@@ -265,6 +265,10 @@ impl Reader {
                     }
                 }
             }
+            Event::Supervised { process, action: Action::Executes, .. } => {
+                self.processes.entry(process).or_default().planned =
+                    Some(Command::place_of(process));
+            }
             Event::NeverWoken { process } => self.never_woken.extend([process]),
             Event::ProcessEnded { status: Status::Running, .. } => {}
             Event::Supervised { action: Action::LastSecondBegan(began), .. } => {
@@ -350,6 +354,9 @@ impl Reader {
             self.transcript.last_words.insert((id, at), words);
             self.transcript.filed.insert((id, at), filed);
             self.transcript.ancestors.insert((id, at), ancestors);
+        }
+        if planned == Some(Command::place_of(id)) {
+            self.tails.retain(|(service, _), _| *service != planned);
         }
         self.processes.entry(id).and_modify(|process| process.has_ended = true);
     }

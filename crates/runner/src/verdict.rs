@@ -32,6 +32,7 @@ pub fn judge(
     let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
     verdict.measures = take_measures(evidence, run_end.at)?;
     findings.extend(make_checks(evidence, &run_end, lists_checkers_inputs, &mut verdict)?);
+    findings.extend(crate::test_commands::judge(evidence, &run_end, &mut verdict)?);
     for Finding { failure, .. } in &mut findings {
         make_portable(failure, world);
     }
@@ -102,7 +103,9 @@ fn judge_hosts(
         for finding in contract.judge(draft, sound_disk, &mut verdict.allowed)? {
             findings.push(crate::old_address::doubt(finding, plan, summary, world.ipv4(host)));
         }
-        findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
+        if scenario.composer() != Some(host) {
+            findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
+        }
     }
     Ok(findings)
 }
@@ -186,7 +189,8 @@ pub const MISSED_FAULT: &str = "a listed fault could not strike";
 /// A run can't pass without the workload that `host` has for Antithesis.
 fn untested(host: &str) -> Failure {
     let failure = of_the_run(&format!("the test commands in {TEST_COMMANDS} were not run"));
-    let advice = "start them as processes, and give it `ignore_test_commands: true`";
+    let advice =
+        "add the host `composer: { role: composer }`, or give it `ignore_test_commands: true`";
     Failure { text: format!("{}: {host} has them, so {advice}", failure.text), ..failure }
 }
 

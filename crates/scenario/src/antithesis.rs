@@ -1,5 +1,6 @@
 //! What a set-up that was made for Antithesis expects of its hosts.
 
+pub use tidelock_composer::TEST_COMMANDS;
 use tidelock_protocol::order::STOP_FAULTS;
 use tidelock_protocol::world::{ASSERTIONS_NAME, FileSource, HostPlan, PlannedFile};
 
@@ -9,8 +10,6 @@ use crate::files::{ORDER_COMMAND, plain};
 
 /// Where every SDK looks first. An image has a stub there, which reports to nobody.
 pub const LIBRARY: &str = "/usr/lib/libvoidstar.so";
-/// Where a set-up keeps its workload.
-pub const TEST_COMMANDS: &str = "/opt/antithesis/test/v1";
 /// Where a set-up has the sources whose assertions must all be reached.
 pub const CATALOG: &str = "/opt/antithesis/catalog";
 /// A mount of its own in memory, so that no fault of the disk and no program's tidying loses an assertion.

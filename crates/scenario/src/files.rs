@@ -19,6 +19,10 @@ use crate::{Found, ReadSideFile, Scenario};
 /// Each host's kernel supplies this program itself.
 pub const ORDER_COMMAND: &str = "/dev/tidelock/order";
 
+fn is_built_in(path: &str) -> bool {
+    [ORDER_COMMAND, tidelock_composer::PATH].contains(&path)
+}
+
 /// Every entry of every `files` in the document.
 pub fn all_written(document: &Document) -> impl Iterator<Item = &(Located<String>, File)> {
     document.all_settings().filter_map(|given| given.files).flat_map(|files| &files.0)
@@ -208,7 +212,7 @@ impl View {
         let found = self.lower_path(path).map(|lower| look(&lower));
         let normal = without_dots(path);
         match (found, self.covering(&normal)) {
-            _ if normal == ORDER_COMMAND => Found::File { executable: true },
+            _ if is_built_in(&normal) => Found::File { executable: true },
             (Some(Found::File { .. }), Some((PlannedFile { mode: Some(mode), .. }, ""))) => {
                 Found::File { executable: mode & 0o111 != 0 }
             }
@@ -237,7 +241,7 @@ impl View {
                 Some(format!("{source}{rest}"))
             }
             Some(_) => None,
-            None if normal == ORDER_COMMAND => None,
+            None if is_built_in(&normal) => None,
             None if self.image.is_empty() => Some(path.into()),
             None if self.may_name(&normal) || below(&normal, &self.working_directory).is_some() => {
                 Some(normal)

@@ -72,7 +72,9 @@ pub struct Hosts {
 impl Hosts {
     pub fn expand(document: &Document) -> Result<Self> {
         let mut entries: Vec<_> = document.hosts.0.iter().enumerate().collect();
-        entries.sort_by_key(|(_, (key, host))| (host.role == Some(Role::Driver), key.as_str()));
+        entries.sort_by_key(|(_, (key, host))| {
+            (matches!(host.role, Some(Role::Driver | Role::Composer)), key.as_str())
+        });
 
         let syntax = match document.general.arithmetic {
             Some(false) => Syntax::Plain,

@@ -9,6 +9,7 @@ pub mod antithesis;
 mod chaos;
 mod checks;
 mod command;
+mod composer;
 mod container;
 mod dns;
 mod document;
@@ -43,6 +44,7 @@ use tidelock_protocol::{HostId, Instant};
 pub use crate::allowances::{Allowance, EndFacts, ReportFacts, without_numbers};
 pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, check_signatures, checker_commands};
+pub use crate::composer::SETUP_PLACE;
 pub use crate::dns::is_dns_name;
 pub use crate::document::parameters::Setting;
 pub use crate::document::{
@@ -230,6 +232,7 @@ impl Scenario {
                 Ok(bytes)
             };
             document.fill_templates(&mut read_and_keep);
+            composer::fill_in(&mut document)?;
             document.add_routers();
             let map = Map::read(&document, &mut read_and_keep)?;
             let hosts = Hosts::draw(&document, map, seed.unwrap_or(document.general.seed))?;

@@ -117,6 +117,7 @@ pub fn resolve(
             &mut plan,
         );
         crate::measures::add_scrapes(&scenario.measures, id, &mut plan);
+        crate::composer::prepare(scenario, id, &mut plan);
         if hears_assertions(scenario, id) {
             antithesis::hear_assertions(&mut plan);
         }
@@ -158,7 +159,9 @@ fn hears_assertions(scenario: &Scenario, host: HostId) -> bool {
     };
     let processes = &scenario.hosts.all[host.index()].written(&scenario.document).processes;
     let mut signs = processes.iter().filter_map(|process| process.ready.as_ref());
-    scenario.checks.iter().any(is_about_them) || signs.any(|sign| sign.setup_complete.is_some())
+    scenario.composer().is_some()
+        || scenario.checks.iter().any(is_about_them)
+        || signs.any(|sign| sign.setup_complete.is_some())
 }
 
 struct Resolver<'a> {
@@ -272,6 +275,7 @@ impl<'a> Resolver<'a> {
         }
         let has_root = scenario.places.root.is_some();
         if self.setting(host, |given| given.ignore_test_commands) != Some(&true)
+            && scenario.composer().is_none()
             && views.iter().any(|view| view.has_own(antithesis::TEST_COMMANDS, has_root, self.look))
         {
             self.with_test_commands.insert(host.group().into());

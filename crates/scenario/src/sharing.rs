@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::Scenario;
 use crate::document::{Fault, FinalState, Process};
@@ -56,6 +56,14 @@ impl Scenario {
             ));
         }
         let has_begun = |(member, process): &(Member, &Process)| match start {
+            // It draws nothing until the system is set up.
+            Some(start) if self.composer() == Some(member.0) => {
+                member.1 == 0
+                    && start
+                        .ready
+                        .get(member)
+                        .is_some_and(|&ready| ready + Span::from_millis(1) < at)
+            }
             Some(start) => start.started.get(member).is_some_and(|&started| started < at),
             None => earliest_start(process) < at,
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::Variant;
-use tidelock_trace::Run;
+use tidelock_trace::{ComposerLog, Run};
 
 use crate::downsize::SMALL_HOSTS;
 use crate::judge::{Judge, Proof};
@@ -58,6 +58,11 @@ const FAULTS: List = List {
     without: |variant, places| variant.with_faults(|place, _| !places.contains(&place)),
     proof: Proof::Signature,
 };
+const TEST_COMMANDS: List = List {
+    length: |variant| variant.test_commands(),
+    without: |variant, places| variant.without_test_commands(places),
+    proof: Proof::Signature,
+};
 const HOSTS: List = List {
     length: |variant| variant.hosts.len(),
     without: |variant, places| {
@@ -73,6 +78,8 @@ pub struct Search<'a, 'b> {
     whole: Variant<'a>,
     best: Variant<'a>,
     best_trial: Arc<Trial>,
+    /// That of the original.
+    composer_log: Option<ComposerLog>,
     /// Counted as if they ran one by one, so that a limit means the same for any number of jobs.
     tries: usize,
     max_tries: usize,
@@ -99,12 +106,16 @@ impl<'a, 'b> Search<'a, 'b> {
         progress: Progress<'b>,
     ) -> Result<Self> {
         let trials = Trials::new(launcher, original, signature)?;
+        let composer = whole.scenario().composer();
+        let composer_log =
+            composer.map(|host| ComposerLog::read(original.records(host))).transpose()?;
         let original = Arc::new(trials.read(original)?);
         Ok(Self {
             judge: Judge::new(trials, original.clone(), whole.seed),
             best: whole.clone(),
             whole,
             best_trial: original,
+            composer_log,
             tries: 0,
             max_tries: limits.tries,
             in_vain: 0,
@@ -159,11 +170,13 @@ impl<'a, 'b> Search<'a, 'b> {
         if is_in_doubt && self.adopt_first(vec![self.best.clone()], Proof::Signature)?.is_none() {
             return Err(Error::NotReproduced(self.judge.trials.signature.clone()));
         }
+        self.adopt_first(Vec::from_iter(self.with_sequence()), Proof::Signature)?;
         self.cut_deep()?;
         loop {
             let gains = self.gains;
             while self.adopt_first(self.best.with_fewer_kinds(), Proof::Signature)?.is_some() {}
             self.leave_out(FAULTS, usize::MAX)?;
+            self.leave_out_test_commands()?;
             while self.adopt_first(self.best.with_stall_merged(), Proof::Signature)?.is_some() {}
             self.bring_faults_forward()?;
             self.judge.find_control(&self.whole)?;
@@ -272,6 +285,22 @@ impl<'a, 'b> Search<'a, 'b> {
             let left = length(&self.best);
             chunk = if chunk == 1 { 0 } else { chunk.min(left).div_ceil(2) };
         }
+        self.cut_time()
+    }
+
+    /// Returns the best so far with the original's test commands written down, unless it has them already.
+    fn with_sequence(&self) -> Option<Variant<'a>> {
+        let log = self.composer_log.as_ref().filter(|_| self.best.test_commands() == 0)?;
+        self.best.with_test_commands(log.lines())
+    }
+
+    fn leave_out_test_commands(&mut self) -> Result<()> {
+        if self.best.test_commands() == 0 {
+            return Ok(());
+        }
+        self.leave_out(TEST_COMMANDS, usize::MAX)?;
+        let untimed = Vec::from_iter(self.best.with_untimed_test_commands());
+        self.adopt_first(untimed, Proof::Signature)?;
         self.cut_time()
     }
 

@@ -2,6 +2,7 @@
 
 mod block;
 mod checksum;
+mod composer_log;
 mod diff;
 mod digest;
 mod error;
@@ -19,6 +20,7 @@ pub mod summary;
 mod verify;
 mod write;
 
+pub use crate::composer_log::ComposerLog;
 pub use checksum::FileHasher;
 pub use diff::{Difference, Divergence, diff};
 pub use digest::{Digest, HostHasher, StorableHasher};

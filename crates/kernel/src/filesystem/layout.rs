@@ -82,6 +82,7 @@ pub fn builtins(path: &[u8]) -> &'static [(&'static str, Builtin)] {
         b"/dev/net" => &[("tun", Builtin::Device(device::TUN))],
         b"/dev/tidelock" => &[
             ("channel", Builtin::Device(device::ORDERS)),
+            ("composer", Builtin::Program(|| tidelock_composer::PROGRAM.into())),
             ("order", Builtin::Program(order_command::program)),
         ],
         b"/etc" => etc::ENTRIES,

@@ -7,7 +7,7 @@ use crate::task::{Credentials, Limit, Limits, Owner};
 
 pub fn of(kernel: &Kernel, origin: u32, owner: Owner) -> Privileges {
     let container = kernel.plan.processes[origin as usize].lifecycle.container.as_ref();
-    let own = container.filter(|_| matches!(owner, Owner::Service | Owner::Probe(_)));
+    let own = container.filter(|_| owner.is_of_service());
     own.map(|container| container.privileges.clone()).unwrap_or_default()
 }
 

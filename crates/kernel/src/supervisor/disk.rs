@@ -32,6 +32,9 @@ pub fn disk_faults(kernel: &Kernel) -> impl Iterator<Item = HostFault> {
 pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     let (at, place) = (kernel.now, kernel.process().origin);
     kernel.supervisor.faults.has_lost_pages |= fault == DiskFault::FailedSync;
+    if let Owner::Exec(first) = kernel.process().owner {
+        super::orders::execs::on_disk_error(kernel, first);
+    }
     if kernel.process().owner != Owner::Service {
         return;
     }

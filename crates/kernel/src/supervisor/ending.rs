@@ -15,6 +15,7 @@ use crate::task::Owner;
 pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
     super::shell::on_power_cut(kernel, pid);
     facts::record_last_second(kernel, pid);
+    super::orders::execs::on_power_cut(kernel, pid);
     if let Some(place) = kernel.supervisor.place_of(pid) {
         record(kernel, place, Some(pid), Action::EndedByFault);
     }
@@ -65,6 +66,8 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
         Owner::Order | Owner::Shell => {
             return super::orders::tasks::on_visitor_exit(kernel, pid, status);
         }
+        Owner::Exec(first) if pid == first => super::orders::execs::on_exit(kernel, pid, status),
+        Owner::Exec(_) => {}
         Owner::Probe(first) => {
             if ends_of_bus_error(kernel, place, pid, status) {
                 record(kernel, place, Some(pid), Action::EndedByFault);
@@ -148,7 +151,7 @@ pub fn recent_disk_error(
 }
 
 /// Lets the run end at this failure, unless only the verdict can tell whether a process may end like this.
-fn report_failure(kernel: &mut Kernel, place: u32, status: Status) {
+pub fn report_failure(kernel: &mut Kernel, place: u32, status: Status) {
     let mut statuses = kernel.plan.tolerated_statuses.iter();
     let is_tolerated = statuses.any(|tolerated| tolerated.is_none_or(|only| only == status))
         || !status.is_crash() && super::container::retries::is_job(kernel, place);

@@ -90,8 +90,17 @@ pub enum Owner {
     Probe(Pid),
     /// A command that a guest has ordered.
     Order,
+    /// The command of an `exec` order that began with this process.
+    Exec(Pid),
     /// The command of `tidelock shell`.
     Shell,
+}
+
+impl Owner {
+    /// Whether its processes are confined, paused and killed with their service.
+    pub fn is_of_service(self) -> bool {
+        matches!(self, Self::Service | Self::Probe(_) | Self::Exec(_))
+    }
 }
 
 /// Settings in `/proc/PID` that children inherit, of which the last two change nothing on a host with no
@@ -135,7 +144,7 @@ pub struct InputRead {
 impl Process {
     /// Whether it is paused and killed with the process at `place` in the plan.
     pub fn is_of(&self, place: u32) -> bool {
-        self.origin == place && matches!(self.owner, Owner::Service | Owner::Probe(_))
+        self.origin == place && self.owner.is_of_service()
     }
 
     /// A child of `init` with no threads, that leads neither its group nor its session.

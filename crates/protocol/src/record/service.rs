@@ -47,6 +47,8 @@ pub enum Action {
     PassesProbe(ProbeRole),
     /// It has failed so often that the container's engine gives this start up.
     FailsProbe(ProbeRole),
+    /// The process, which has just started, is the command of an `exec` order.
+    Executes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +145,7 @@ impl fmt::Display for Action {
                 DiskHarm::FailedChange => "has had a change to the disk fail",
             },
             Self::PassesProbe(role) => return write!(f, "passes its {}", role.name()),
+            Self::Executes => "is the command of an `exec` order",
             Self::FailsProbe(role) => return write!(f, "fails its {}", role.name()),
             Self::WillRestart => "will be restarted",
         })

@@ -206,6 +206,8 @@ pub enum Meaning {
     Failure,
     /// It may set off the triggered fault at this place in the plan.
     Trigger(u32),
+    /// The host arrives at this barrier, whoever wrote the line.
+    Arrival(Barrier),
 }
 
 /// A regular expression as a deterministic automaton, so that a host needs no compiler.

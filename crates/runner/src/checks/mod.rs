@@ -112,7 +112,8 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         return Ok(());
     }
     if let Requirement::Assertions = check.requirement {
-        let mut has_written = false;
+        // Test commands have their statuses to tell by, and need no SDK.
+        let mut has_written = evidence.scenario.needs_test_commands();
         for &host in &check.hosts {
             let name = world.name(host);
             let catalog = evidence.catalogs.get(&host);

@@ -158,7 +158,8 @@ fn describe_end(
     let reason =
         reason.map(cause::describe_report).or(of_control.or(fatal_line).map(cause::describe_line));
 
-    let service = cause::service_name(&contract.plan.name, &end.program);
+    let service = test_command(role)
+        .unwrap_or_else(|| cause::service_name(&contract.plan.name, &end.program));
     let mut signature = format!("{service}: {}", FinalState::from(end.status));
     let function =
         contract.functions.describe(contract.plan, &cause::own_frames(&end.backtrace))?;
@@ -183,7 +184,7 @@ fn describe_end(
             planned.expected == Status::Running && !may_have_launched
         }
         Role::Descendant { doubt, .. } => doubt != Some(Doubt::Collected),
-        Role::Child => false,
+        Role::Command(_) | Role::Child => false,
     };
     let source_line = source_place.map(|place| excerpt(&place.to_string()));
     let mut failure =
@@ -199,7 +200,7 @@ fn describe_end(
             "it may have put its server in the background, or have left only a helper or a worker",
         ),
         Role::Descendant { doubt, .. } => doubt.map(explain),
-        Role::Leader { .. } | Role::Child => None,
+        Role::Leader { .. } | Role::Command(_) | Role::Child => None,
     };
     if let (Some(doubt), true) = (doubt, reports.is_empty()) {
         failure = failure.undecided();
@@ -214,6 +215,13 @@ fn describe_end(
         },
         leaves_service_down: stays_down && !end.is_restarted && !bad.ending.follows_disk_error(),
     })
+}
+
+/// A test command has one name in all containers, whatever program it goes on to run.
+fn test_command(role: Role<'_>) -> Option<String> {
+    let Role::Command(path) = role else { return None };
+    let name = path.strip_prefix(tidelock_composer::TEST_COMMANDS)?.strip_prefix('/')?;
+    Some(excerpt(&format!("test command {name}")))
 }
 
 fn explain(doubt: Doubt) -> &'static str {
@@ -236,6 +244,10 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         }
         Role::Descendant { is_below_script: false, .. } => {
             format!("the daemon {}.{id}: {}", end.program, end.status)
+        }
+        Role::Command(path) => {
+            let name = test_command(*role).unwrap_or_else(|| excerpt(path));
+            format!("{name} (process {id}): {}", end.status)
         }
         Role::Descendant { .. } | Role::Child => format!("{}.{id}: {}", end.program, end.status),
     };

@@ -8,7 +8,7 @@ use tidelock_protocol::world::ProcessPlan;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_scenario::FinalState;
 use tidelock_trace::HostSummary;
-use tidelock_trace::summary::{Descendant, End, Excuse};
+use tidelock_trace::summary::{Command, Descendant, End, Excuse};
 
 use super::judgement::{self, Doubt, Facts, Judgement, Ruling, Terms};
 use super::{Contract, background};
@@ -47,6 +47,8 @@ pub enum Role<'a> {
         /// A parent has collected its status, and may yet pass that on.
         is_below_script: bool,
     },
+    /// The command of an `exec` order, with its path.
+    Command(&'a str),
     /// Only a crash or a broken budget is held against it.
     Child,
 }
@@ -105,6 +107,10 @@ impl<'a> Ends<'a> {
             } else if end.status.is_crash() || end.breaks_budget || end.giving_up.is_some() {
                 add(process, Role::Child);
             }
+        }
+        for &Command { id, ref path, ref end } in &summary.commands {
+            let place = Some(Command::place_of(id));
+            endings.push(Ending { id, place, role: Role::Command(path), end });
         }
         endings.retain(|Ending { end, .. }| {
             end.status != Status::Running && end.excuse != Some(Excuse::Fault)
@@ -172,7 +178,7 @@ impl Ending<'_> {
                     self.end.status == Status::Exited(0) && always_restarts && starts_again;
                 !is_routine && !planned.expects(self.end.status)
             }
-            Role::Descendant { .. } => true,
+            Role::Descendant { .. } | Role::Command(_) => true,
             Role::Child => self.end.status.is_crash() || self.end.breaks_budget,
         }
     }

@@ -205,12 +205,16 @@ impl<'a> Conduct<'a> {
 
     fn facts(&'a self, ending: &Ending<'a>, follows_disk_error: bool) -> EndFacts<'a> {
         let &Ending { id, role, end, .. } = ending;
-        let started_as =
-            if let Role::Leader { started_as, .. } = role { Some(started_as) } else { None };
+        let (command, started_as) = match role {
+            Role::Leader { started_as, .. } => (None, Some(started_as)),
+            Role::Command(path) => (path.rsplit('/').next(), None),
+            Role::Descendant { .. } | Role::Child => (None, None),
+        };
         let last_words = self.transcript.last_words(id, end);
         EndFacts {
-            programs: [end.program.as_str()]
+            programs: command
                 .into_iter()
+                .chain([end.program.as_str()])
                 .chain(started_as)
                 .chain(self.heirs_of(ending))
                 .collect(),

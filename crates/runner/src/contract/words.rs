@@ -9,9 +9,10 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use tidelock_protocol::Instant;
+use tidelock_protocol::record::Status;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_scenario::{Allowance, EndFacts, ReportFacts};
-use tidelock_trace::summary::End;
+use tidelock_trace::summary::{Command, End, Excuse};
 
 use super::unlisted::Unlisted;
 use super::{Conduct, Ending};
@@ -169,6 +170,7 @@ impl<'a> Conduct<'a> {
                 .or(quoted.map(|&(_, file)| file))
                 .or_else(|| files.find(|&file| self.tells_of_bus_error(report, file)));
             let is_excused = is_expected
+                || self.is_of_struck_command(report)
                 || excusing.is_some_and(|file| file.is_none() || file == own)
                 || follows_disk_error && self.names_error(&report.line, report.planned, report.at);
             if !is_excused {
@@ -180,6 +182,16 @@ impl<'a> Conduct<'a> {
                 );
             }
         }
+    }
+
+    /// Whether `report` is among the last words of a command that has given up because of a fault of its own container.
+    fn is_of_struck_command(&self, report: &Report) -> bool {
+        self.summary.commands.iter().any(|Command { id, end, .. }| {
+            report.planned == Some(Command::place_of(*id))
+                && end.excuse == Some(Excuse::Fault)
+                && matches!(end.status, Status::Exited(_))
+                && (end.last_second..=end.at).contains(&report.at)
+        })
     }
 
     fn programs_of(&self, report: &'a Report) -> Vec<&'a str> {

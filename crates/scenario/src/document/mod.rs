@@ -16,6 +16,7 @@ mod located;
 mod measure;
 pub mod parameters;
 mod shadow;
+pub mod test_commands;
 pub mod units;
 pub mod values;
 mod words;
@@ -164,7 +165,7 @@ impl Document {
     pub fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> {
         let defaults = self.host_option_defaults.iter().filter(|_| host.router_of.is_none());
         let defaults = defaults.map(|options| match host.role {
-            Some(Role::Driver) => options.settings().for_driver(),
+            Some(Role::Driver | Role::Composer) => options.settings().for_driver(),
             _ => options.settings(),
         });
         self.own_layers(host).chain(defaults)
@@ -390,7 +391,7 @@ with_settings! {
         image: Located<String>,
         /// Whether a host with an image is given the files in /scenario that its processes name. True by default.
         bind_named: bool,
-        /// Lets a run pass although the host has Antithesis's test commands, which nothing runs.
+        /// Lets a run pass although the host has Antithesis's test commands. A composer leaves them out.
         ignore_test_commands: bool,
         /// Files and directories to lay over the root, by their paths. A relative one is in the working directory.
         #[schemars(with = "Option<BTreeMap<String, File>>")]
@@ -443,6 +444,8 @@ with_settings! {
         pub count: Option<u32>,
         /// What the host stands for, if it is no plain machine.
         pub role: Option<Role>,
+        /// For `role: composer`: how it runs Antithesis's test commands.
+        pub test_commands: Option<Located<test_commands::TestCommands>>,
         /// With `count`, the first host's.
         pub ip_addr: Option<Located<Address>>,
         /// A second address on the same interface, such as a STUN server needs. Not for a group.
@@ -484,6 +487,8 @@ with_settings! {
 pub enum Role {
     /// It runs a test of the others. It gets the last address, and none of the defaults' allowances, image, names and logs.
     Driver,
+    /// The same, for a host that runs the others' test commands as Antithesis does. It has no `processes`.
+    Composer,
     /// Each start of a `container` gets a new root, volumes start empty, and other pods find it only by `aliases` and `dns`.
     Pod,
 }

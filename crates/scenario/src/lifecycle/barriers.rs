@@ -8,6 +8,8 @@ use tidelock_protocol::world::lifecycle::{Barrier, Collection, Effect};
 use tidelock_protocol::{HostId, Span};
 
 use crate::chaos::TIME_TO_START;
+use crate::composer;
+use crate::document::test_commands::TestCommands;
 use crate::document::{Document, FinalState, Located, Process, Words};
 use crate::error::{Mistake, Result};
 use crate::faults::{file_name, matching};
@@ -30,6 +32,8 @@ pub struct Barriers {
     early_end: Option<Barrier>,
     /// The barrier for which chaos waits.
     startup: Option<u32>,
+    /// The one that any host's `setup_complete` opens.
+    pub setup: Option<Barrier>,
 }
 
 #[derive(Clone, Default)]
@@ -124,6 +128,12 @@ impl Barriers {
         let (mut barriers, names) = (Self::default(), Names { document, hosts });
         barriers.read_starts(&names)?;
         barriers.refuse_cycles(&names)?;
+        if let Some((host, TestCommands { after: None, .. })) = composer::of(document, hosts) {
+            let barrier = barriers.add_barrier(BTreeSet::new(), Effect::Start(vec![host]));
+            barriers.waits.entry((host, composer::SETUP_PLACE)).or_default().barrier =
+                Some(barrier.id);
+            barriers.setup = Some(barrier);
+        }
         if let Some(words) = &document.general.faults_after {
             let barrier = barriers.add_barrier(names.general(words)?, Effect::BeginFaults);
             // The collector counts a fork as one more arrival.

@@ -92,6 +92,8 @@ impl Lifecycles {
         plan: &mut HostPlan,
     ) {
         self.barriers.add_to(host, plan);
+        let of_setup = |barrier| watch(&SETUP_COMPLETE, true, Meaning::Arrival(barrier));
+        plan.watches.extend(self.barriers.setup.map(of_setup));
         for (place, process) in (0..).zip(processes) {
             let Some(ready) = &process.ready else { continue };
             let meaning = Meaning::Ready(place);

@@ -26,7 +26,7 @@ const USAGE: &str = "write `order KIND [HOSTS...] [KEY=VALUE...] [-- COMMAND...]
 const PROCESS_KEYS: [&str; 5] =
     ["path", "expected_final_state", "shutdown_time", "restart", "may_order"];
 
-const ERRANDS: [&str; 3] = ["list", "ready", "run"];
+const ERRANDS: [&str; 5] = ["exec", "interrupt", "list", "ready", "run"];
 
 /// An order that is no fault.
 #[derive(Deserialize)]
@@ -161,21 +161,31 @@ fn read_errand(document: &Document, hosts: &Hosts, errand: Errand) -> Result<Ord
     }
     let words = command.map_or(Vec::new(), |command| command.value.0);
     let tasks = match (kind.as_str(), words.is_empty()) {
-        ("run", true) => return Err(refusal("there is no command to run", "give one")),
-        ("run", _) if chosen.len() != 1 || places.is_empty() => {
+        ("run" | "exec" | "interrupt", true) => {
+            return Err(refusal("there is no command to run", "give one"));
+        }
+        ("run" | "exec" | "interrupt", _) if chosen.len() != 1 || places.is_empty() => {
             return Err(refusal(
                 "a command runs on one host, beside a process",
                 "name such a host",
             ));
         }
-        ("run", _) => {
+        ("run" | "exec" | "interrupt", _) => {
             let main = places.iter().find(|&&(host, place)| {
                 let container = &listed(host)[place as usize].container;
                 container.as_ref().is_some_and(|own| own.main == Some(true))
             });
-            vec![(chosen[0], Task::Run { process: main.unwrap_or(&places[0]).1, timeout })]
+            let process = main.unwrap_or(&places[0]).1;
+            let task = match kind.as_str() {
+                "run" => Task::Run { process, timeout },
+                "exec" => Task::Exec { process, timeout },
+                _ => Task::Interrupt { process },
+            };
+            vec![(chosen[0], task)]
         }
-        (_, false) => return Err(refusal("only `run` takes a command", "remove it")),
+        (_, false) => {
+            return Err(refusal("only `run`, `exec` and `interrupt` take a command", "remove it"));
+        }
         ("ready", _) => {
             // A test would otherwise wait for its own end.
             places.retain(|&(host, place)| {
@@ -203,7 +213,10 @@ fn from_words(text: &str) -> Result<String> {
     let mut words = text.split('\0').skip(1);
     let kind = words.next().filter(|kind| !kind.starts_with('-'));
     let kind = kind.ok_or_else(|| {
-        refusal("KIND is a fault, or `heal`, `quiet`, `ready`, `run` or `list`", USAGE)
+        refusal(
+            "KIND is a fault, or `heal`, `quiet`, `ready`, `run`, `exec`, `interrupt` or `list`",
+            USAGE,
+        )
     })?;
     let (mut pairs, mut hosts) = (vec![format!("do: {}", json!(kind))], Vec::new());
     for word in words.by_ref().take_while(|&word| word != "--") {

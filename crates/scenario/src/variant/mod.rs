@@ -7,6 +7,7 @@
 mod futures;
 mod remedies;
 mod scale;
+mod sequence;
 mod simplify;
 mod spell;
 mod stand_ins;
@@ -53,6 +54,8 @@ pub struct Variant<'a> {
     refers_to_others: bool,
     /// If it is written [as a part](Self::as_part) of the scenario: the assertions that it must still reach.
     part_reaches: Option<Vec<String>>,
+    /// The test commands to start. With none, they are drawn.
+    sequence: Vec<crate::document::test_commands::Step>,
 }
 
 #[derive(Clone)]
@@ -111,6 +114,7 @@ impl<'a> Variant<'a> {
             follows_counts: false,
             refers_to_others: scenario.any_text(crate::placeholders::may_refer_to_others),
             part_reaches: None,
+            sequence: sequence::written_in(scenario),
         })
     }
 
@@ -392,6 +396,9 @@ impl<'a> Variant<'a> {
         processes
             .into_iter()
             .for_each(|all| all.truncate(last_to_start.map_or(0, |last| last + 1)));
+        if self.scenario.composer() == Some(id) {
+            self.write_composer(&mut entry);
+        }
         entry
     }
 

@@ -287,10 +287,11 @@ impl fmt::Display for NoticeText<'_> {
             } => {
                 write!(f, "order {order} waits for process {process}")
             }
-            Notice::Task { order, words, .. } => {
+            Notice::Task { order, words, task } => {
                 write!(
                     f,
-                    "order {order} runs {}",
+                    "order {order} {} {}",
+                    if matches!(task, Task::Interrupt { .. }) { "interrupts" } else { "runs" },
                     Escaped::field(words.replace('\0', " ").trim_end())
                 )
             }

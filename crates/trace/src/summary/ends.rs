@@ -46,6 +46,22 @@ pub struct Descendant {
     pub end: End,
 }
 
+/// The command of an `exec` order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    pub id: u32,
+    /// As it was ordered.
+    pub path: String,
+    pub end: End,
+}
+
+impl Command {
+    /// Returns a number that stands for the command with this `id` and its descendants, as a place in the plan does for a service.
+    pub fn place_of(id: u32) -> u32 {
+        id | 1 << 31
+    }
+}
+
 /// A program whose file no guest has made or changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Installed {
@@ -99,6 +115,9 @@ impl HostSummary {
         self.tell_children(id, &end);
         if let Some(process) = self.living(id) {
             process.end = Some(end);
+        } else if let Some(path) = self.running_commands.remove(&id) {
+            let has_failed = !matches!(status, Status::Exited(0) | Status::Running);
+            self.commands.extend(has_failed.then_some(Command { id, path, end }));
         } else if end.circumstances.is_some()
             || status.is_crash()
             || end.excuse == Some(Excuse::GaveUp)

@@ -16,7 +16,7 @@ use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{HostFault, MetChange};
 use tidelock_protocol::{HostId, Instant};
 
-pub use self::ends::{Descendant, End, Installed, ParentEnd};
+pub use self::ends::{Command, Descendant, End, Installed, ParentEnd};
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
 const MAX_NOTES: usize = 16;
@@ -29,6 +29,10 @@ pub struct HostSummary {
     pub processes: Vec<Process>,
     /// Their descendants that failed, crashed, gave up or were main processes, in the order of their ends.
     pub descendants: Vec<Descendant>,
+    /// The commands of `exec` orders that have failed, in the order of their ends.
+    pub commands: Vec<Command>,
+    /// The paths of those that are running, by their ids.
+    running_commands: BTreeMap<u32, String>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
     /// When faults were in force, but for those whose effect `states` shows. In order, and merged.
@@ -226,6 +230,12 @@ impl HostSummary {
             | Action::MayFitBudget
             | Action::LastSecondBegan(_) => {
                 self.remarks.push((id, action));
+            }
+            Action::Executes => {
+                if let Some(member) = self.members.get_mut(&id) {
+                    member.planned = Some(Command::place_of(id));
+                    self.running_commands.insert(id, member.path.clone());
+                }
             }
             Action::LeavesDaemons(_) => {}
         }

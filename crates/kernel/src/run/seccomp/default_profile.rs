@@ -69,8 +69,7 @@ pub fn admit(kernel: &mut Kernel, call: &Call) -> Result<(), Errno> {
 fn judge(kernel: &mut Kernel, call: &Call) -> Result<(), Errno> {
     let (origin, owner) = (kernel.process().origin, kernel.process().owner);
     let container = &kernel.plan.processes[origin as usize].lifecycle.container;
-    let is_confined = matches!(owner, Owner::Service | Owner::Probe(_));
-    let Some(own) = container.as_ref().filter(|_| is_confined) else { return Ok(()) };
+    let Some(own) = container.as_ref().filter(|_| owner.is_of_service()) else { return Ok(()) };
     let own = &own.privileges;
     let Some(syscall) = Sysno::new(call.number as usize) else { return Ok(()) };
     let mut rows = GUARDED.iter().filter(|(_, calls)| calls.contains(&syscall));

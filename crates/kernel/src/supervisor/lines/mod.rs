@@ -238,6 +238,7 @@ fn set_off(kernel: &mut Kernel, meaning: Meaning) {
         }
         Meaning::Ready(_) => {}
         Meaning::Failure => barrier::report_failure(kernel),
+        Meaning::Arrival(reached) => barrier::arrive(kernel, reached),
         Meaning::Trigger(place) => chaos::on_matching_line(kernel, place),
     }
 }

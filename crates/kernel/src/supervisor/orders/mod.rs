@@ -4,6 +4,7 @@
 //! [`tasks`], and when the last outcome is back the guest gets a [`reply`].
 
 mod channel;
+pub mod execs;
 mod reply;
 mod stop_faults;
 pub mod tasks;
@@ -26,6 +27,7 @@ pub struct Orders {
     open: BTreeMap<u64, OpenOrder>,
     given: u64,
     tasks: Vec<tasks::OpenTask>,
+    execs: Vec<execs::Exec>,
 }
 
 struct OpenOrder {
@@ -81,6 +83,7 @@ fn give(
 /// that are due have begun.
 pub fn reconcile(kernel: &mut Kernel) {
     tasks::reconcile(kernel);
+    execs::reconcile(kernel);
     // The orders of one channel are carried out one after another.
     let mut busy = BTreeSet::new();
     for number in Vec::from_iter(kernel.supervisor.orders.open.keys().copied()) {

@@ -7,6 +7,7 @@ use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::{Cue, Strike};
 
+use super::execs;
 use crate::prelude::*;
 use crate::signal::{self, Signal};
 use crate::supervisor::{self, faults, notice, readiness, service};
@@ -17,6 +18,7 @@ use crate::{file, process};
 pub const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// Output travels in notices of up to this size, which is that of a packet.
 const PIECE_BYTES: usize = 1400;
+pub(super) const OUTPUTS: [(Fd, Stream); 2] = [(Fd(1), Stream::Stdout), (Fd(2), Stream::Stderr)];
 
 pub struct OpenTask {
     source: HostId,
@@ -55,6 +57,7 @@ pub fn begin(kernel: &mut Kernel, source: HostId, order: u64, task: Task, words:
         Task::AwaitReady { process, .. }
         | Task::AwaitUpgraded { process, .. }
         | Task::Run { process, .. }
+        | Task::Exec { process, .. }
             if !kernel.supervisor.places().contains(&process) =>
         {
             kernel.platform.give_up("a notice from another host is damaged")
@@ -69,6 +72,19 @@ pub fn begin(kernel: &mut Kernel, source: HostId, order: u64, task: Task, words:
             let is_upgraded = matches!(task, Task::AwaitUpgraded { .. });
             (Progress::AwaitsService { place: process, is_upgraded }, timeout)
         }
+        Task::Exec { process, timeout } => {
+            return execs::begin(
+                kernel,
+                (source, order),
+                process,
+                words,
+                deadline_after(kernel, timeout),
+            );
+        }
+        Task::Interrupt { process } => {
+            execs::interrupt(kernel, source, process, words);
+            (Progress::Over(Outcome::Done), None)
+        }
         Task::Run { .. } if !kernel.supervisor.is_powered => {
             (Progress::Over(Outcome::HostDown), None)
         }
@@ -77,8 +93,17 @@ pub fn begin(kernel: &mut Kernel, source: HostId, order: u64, task: Task, words:
             (Progress::AwaitsCommand { pid, output_bytes: 0 }, timeout)
         }
     };
-    let deadline = timeout.map_or(Instant::NEVER, |timeout| kernel.now + timeout);
+    let deadline = deadline_after(kernel, timeout);
     kernel.supervisor.orders.tasks.push(OpenTask { source, order, deadline, progress });
+}
+
+fn deadline_after(kernel: &Kernel, timeout: Option<Span>) -> Instant {
+    timeout.map_or(Instant::NEVER, |timeout| kernel.now + timeout)
+}
+
+/// `words` have a NUL after each.
+pub(super) fn arguments_of(words: &str) -> Vec<String> {
+    words.strip_suffix('\0').unwrap_or(words).split('\0').map(String::from).collect()
 }
 
 /// `strike`, which may have been ordered, has found no target.
@@ -93,9 +118,8 @@ pub fn on_miss(kernel: &mut Kernel, strike: Strike) {
 }
 
 fn start_command(kernel: &mut Kernel, place: u32, words: &str) -> Pid {
-    let words = words.strip_suffix('\0').unwrap_or(words).split('\0').map(String::from);
-    let pid = process::launch_visitor(kernel, place, Owner::Order, words.collect(), [None; 3]);
-    for (fd, stream) in [(Fd(1), Stream::Stdout), (Fd(2), Stream::Stderr)] {
+    let pid = process::launch_visitor(kernel, place, Owner::Order, arguments_of(words), [None; 3]);
+    for (fd, stream) in OUTPUTS {
         let file = file::open_relayed_output(kernel, pid, stream);
         let descriptor = crate::task::Descriptor { file, close_on_exec: false };
         kernel.process_of(pid).descriptors.set(fd, Some(descriptor));
@@ -138,6 +162,7 @@ pub fn on_visitor_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 
 /// The service at `place` has entered another state.
 pub fn on_new_state(kernel: &mut Kernel, place: u32) {
+    execs::on_new_state(kernel, place);
     let mut tasks = kernel.supervisor.orders.tasks.iter();
     if tasks
         .any(|task| matches!(task.progress, Progress::AwaitsService { place: awaited, .. } if awaited == place))
@@ -155,7 +180,12 @@ pub(super) fn lose_power(kernel: &mut Kernel) {
 }
 
 pub fn next_event(kernel: &Kernel) -> Instant {
-    kernel.supervisor.orders.tasks.iter().fold(Instant::NEVER, |next, task| next.min(task.deadline))
+    kernel
+        .supervisor
+        .orders
+        .tasks
+        .iter()
+        .fold(execs::next_event(kernel), |next, task| next.min(task.deadline))
 }
 
 pub(super) fn reconcile(kernel: &mut Kernel) {

@@ -78,6 +78,11 @@ pub trait Hooks {
     /// The caller is about to send on a socket, and not to the kernel.
     fn on_send(&mut self);
 
+    /// `eth0` has got an address, or has lost it.
+    fn on_ethernet_address(&mut self, address: core::net::IpAddr, is_new: bool);
+
+    /// Opens `/dev/net/tun`.
+    fn open_tunnel(&mut self, flags: u32) -> FileId;
     /// Opens the device through which the caller gives orders.
     fn open_order_channel(&mut self, flags: u32) -> FileId;
     /// The caller has written `bytes` to a `stream` of a `command` that an order has started.

@@ -18,6 +18,7 @@ mod nat;
 mod node;
 mod options;
 mod payload;
+pub mod routing;
 mod stack;
 mod tcp;
 mod types;
@@ -27,9 +28,8 @@ pub use self::collections::{LentBytes, LentPart, LentParts, SpareChunks};
 pub use self::error::Error;
 pub use self::link::{booked_until, max_crossing};
 pub use self::node::{Node, Outside, Recall};
-pub use self::options::{
-    DATAGRAM_BUFFER_BYTES, DEFAULT_HOP_LIMIT, ETHERNET_INDEX, LOOPBACK_INDEX, Options, PerFamily,
-};
+pub use self::options::{DATAGRAM_BUFFER_BYTES, DEFAULT_HOP_LIMIT, Options, PerFamily};
 pub use self::payload::{Fault, drain_into, fill_from};
-pub use self::stack::{LOOPBACK_MTU, Stack, counters, has_link_scope};
+pub use self::routing::{ETHERNET_INDEX, LOOPBACK_INDEX, has_link_scope};
+pub use self::stack::{DeviceNews, Stack, counters};
 pub use self::types::*;

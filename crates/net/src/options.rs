@@ -5,14 +5,13 @@ use core::net::{IpAddr, Ipv4Addr};
 use tidelock_protocol::Span;
 use tidelock_protocol::world::network::CongestionControl;
 
+use crate::Family;
+
 /// Linux's `net.core.rmem_default` and `wmem_default`, which datagram sockets start with.
 pub const DATAGRAM_BUFFER_BYTES: u32 = 212_992;
 
 /// Linux's `net.ipv4.ip_default_ttl`.
 pub const DEFAULT_HOP_LIMIT: u8 = 64;
-
-pub const LOOPBACK_INDEX: u32 = 1;
-pub const ETHERNET_INDEX: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
@@ -36,6 +35,8 @@ pub struct Options {
     pub defer_port: bool,
     /// `SO_BINDTODEVICE`: the index of the one interface that the socket uses, or zero.
     pub device: u32,
+    /// `SO_MARK`, which rules may ask for.
+    pub mark: u32,
     /// `SO_BROADCAST`.
     pub broadcast: bool,
     /// `SO_DONTROUTE`.
@@ -61,6 +62,10 @@ pub struct Options {
     pub hop_limit: PerFamily<u8>,
     /// `IP_PMTUDISC_DO` or `_PROBE`, or `IPV6_DONTFRAG`: a datagram over the MTU is refused.
     pub dont_fragment: PerFamily<bool>,
+    /// `IP_PMTUDISC_PROBE`, `_INTERFACE` or `_OMIT`: only the interface's MTU counts, and not the path's.
+    pub ignores_path_mtu: PerFamily<bool>,
+    /// `IP_PMTUDISC_DONT`, `_INTERFACE` or `_OMIT`: routers may cut its IPv4 datagrams into fragments.
+    pub routers_may_fragment: bool,
     /// `IPV6_MTU`: IPv6 datagrams are fragmented to this, even if the path takes more.
     pub v6_mtu: Option<u32>,
     /// `IP_RECVERR` and `IPV6_RECVERR`: ICMP errors are queued, and reach unconnected sockets.
@@ -68,7 +73,7 @@ pub struct Options {
     /// `SO_INCOMING_CPU` names the CPU that takes all packets, which is the first.
     pub on_incoming_cpu: bool,
     /// `IP_MULTICAST_IF` and `IPV6_MULTICAST_IF`: an interface's index, or zero.
-    pub multicast_interface: PerFamily<u8>,
+    pub multicast_interface: PerFamily<u32>,
     /// The address that `IP_MULTICAST_IF` named, if it is specified.
     pub multicast_source: Ipv4Addr,
     /// `IP_MULTICAST_TTL` and `IPV6_MULTICAST_HOPS`.
@@ -115,12 +120,20 @@ pub struct PerFamily<T> {
 }
 
 impl<T: Copy> PerFamily<T> {
-    const fn both(value: T) -> Self {
+    pub(crate) const fn both(value: T) -> Self {
         Self { v4: value, v6: value }
     }
 
     pub(crate) fn towards(self, address: IpAddr) -> T {
         if address.is_ipv4() { self.v4 } else { self.v6 }
+    }
+
+    pub(crate) fn towards_mut(&mut self, address: IpAddr) -> &mut T {
+        self.of_mut(Family::of(address))
+    }
+
+    pub fn of_mut(&mut self, family: Family) -> &mut T {
+        if family == Family::V4 { &mut self.v4 } else { &mut self.v6 }
     }
 }
 
@@ -137,6 +150,7 @@ impl Default for Options {
             transparent: false,
             defer_port: false,
             device: 0,
+            mark: 0,
             broadcast: false,
             dont_route: false,
             send_buffer_bytes: None,
@@ -150,6 +164,8 @@ impl Default for Options {
             traffic_class: PerFamily::both(0),
             hop_limit: PerFamily::both(DEFAULT_HOP_LIMIT),
             dont_fragment: PerFamily::both(false),
+            ignores_path_mtu: PerFamily::both(false),
+            routers_may_fragment: false,
             v6_mtu: None,
             queue_errors: PerFamily::both(false),
             on_incoming_cpu: false,

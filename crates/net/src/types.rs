@@ -31,6 +31,12 @@ pub enum Family {
     V6,
 }
 
+impl Family {
+    pub const fn of(address: IpAddr) -> Self {
+        if address.is_ipv4() { Self::V4 } else { Self::V6 }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
     Tcp,
@@ -111,7 +117,8 @@ pub struct Incoming {
     pub length: usize,
     pub traffic_class: u8,
     pub hop_limit: u8,
-    pub loopback: bool,
+    /// The index of the interface that it came by.
+    pub interface: u32,
     /// How many datagrams the socket had had no room for, when this one came.
     pub dropped_before: u32,
     pub arrival: Instant,
@@ -131,8 +138,9 @@ pub struct QueuedError {
 /// Who found a [`QueuedError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// The `offender` sent the ICMP message, which came in `packet`, and is never mapped.
-    Icmp { offender: IpAddr, icmp_type: u8, code: u8, packet: Incoming },
+    /// The `offender` sent the ICMP message, which came in `packet`, and is never mapped. The `mtu` is
+    /// zero unless the datagram was too big.
+    Icmp { offender: IpAddr, icmp_type: u8, code: u8, mtu: u32, packet: Incoming },
     /// The stack itself, because the datagram was too long for this MTU.
     Local { mtu: u32 },
 }

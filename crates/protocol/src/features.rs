@@ -38,7 +38,7 @@ const GAPS: &[(&str, &str)] = &[
         IORING_REGISTER_MEM_REGION IORING_REGISTER_QUERY"),
     ("io_uring_setup", "IORING_SETUP_NO_MMAP IORING_SETUP_HYBRID_IOPOLL IORING_SETUP_CQE_MIXED \
         IORING_SETUP_SQE_MIXED IORING_SETUP_SQ_REWIND"),
-    ("ioctl", "EXTPROC ECHOPRT inode_flags nsfs"),
+    ("ioctl", "EXTPROC ECHOPRT inode_flags nsfs IFF_TAP"),
     ("kcmp", "KCMP_VM KCMP_FILES KCMP_FS KCMP_SIGHAND KCMP_IO KCMP_SYSVSEM KCMP_EPOLL_TFD"),
     ("keyctl", "other_keyrings KEYCTL_JOIN_SESSION_KEYRING KEYCTL_UPDATE KEYCTL_CHOWN KEYCTL_SETPERM \
         KEYCTL_DESCRIBE KEYCTL_CLEAR KEYCTL_UNLINK KEYCTL_SEARCH KEYCTL_READ \
@@ -53,7 +53,6 @@ const GAPS: &[(&str, &str)] = &[
     ("mq_notify", "SIGEV_THREAD"),
     ("msgctl", "listing"),
     ("msgrcv", "MSG_COPY"),
-    ("openat", "/dev/net/tun"),
     ("pipe2", "O_NOTIFICATION_PIPE"),
     ("process_vm_readv", "other_process"),
     ("recvmsg", "SOCK_STREAM+SO_TIMESTAMP"),

@@ -62,6 +62,8 @@ pub enum Notice<'a> {
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
     },
+    /// A program has given the sender's `eth0` this address, or has taken it away.
+    Claim { address: core::net::IpAddr, is_held: bool },
 }
 
 /// Why a run ends before its stop time.

@@ -29,6 +29,8 @@ pub enum Shape {
     Mount(Volume, &'static Shape),
     /// Not one entry, but one for each subject: the table's name, and then the subject's number.
     Each(Series, &'static Shape),
+    /// Not one entry, but one for each name that the function lists with its subject's number.
+    Named(fn(&Kernel) -> Vec<(String, u32)>, &'static Shape),
     /// An entry whose subject has this number.
     About(u32, &'static Shape),
     /// An entry that is closed to callers who may not look inside its process.
@@ -123,7 +125,7 @@ impl PseudoEntry {
             Shape::Dir(_) | Shape::Mount(..) | Shape::Each(..) | Shape::About(..) => {
                 S_IFDIR | 0o555
             }
-            Shape::Rows(_) | Shape::Lacking(_) => 0,
+            Shape::Rows(_) | Shape::Named(..) | Shape::Lacking(_) => 0,
             Shape::Private(shape) => Self { shape, ..self }.mode(),
             Shape::Mode(mode, shape) => Self { shape, ..self }.mode() & S_IFMT | mode,
             Shape::Fixed(_) | Shape::Composed(_) | Shape::Window(_) => S_IFREG | 0o444,
@@ -157,6 +159,10 @@ impl PseudoEntry {
                 })
             }
             (&Shape::About(number, shape), "") => {
+                Some(PseudoEntry { shape, subject: Subject { number, ..self.subject }, ..self })
+            }
+            (&Shape::Named(list, shape), _) => {
+                let (_, number) = list(kernel).into_iter().find(|(listed, _)| listed == name)?;
                 Some(PseudoEntry { shape, subject: Subject { number, ..self.subject }, ..self })
             }
             (Shape::Lacking(names), _) => {
@@ -236,6 +242,11 @@ impl PseudoEntry {
                 Shape::Each(series, shape) => {
                     for number in (series.list)(kernel, self.subject) {
                         add(&format!("{stem}{number}"), shape);
+                    }
+                }
+                Shape::Named(list, shape) => {
+                    for (name, _) in list(kernel) {
+                        add(&name, shape);
                     }
                 }
                 Shape::Lacking(_) => {}
@@ -496,7 +507,7 @@ fn is_same_value(written: &[u8], shown: &[u8]) -> bool {
     words(written).eq(words(shown))
 }
 
-fn number_in(text: &[u8]) -> Result<u64, Errno> {
+pub fn number_in(text: &[u8]) -> Result<u64, Errno> {
     str::from_utf8(text.trim_ascii()).ok().and_then(|text| text.parse().ok()).ok_or(Errno::EINVAL)
 }
 

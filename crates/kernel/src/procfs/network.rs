@@ -1,14 +1,16 @@
-//! `/proc/net` and `/sys/class/net`: the two interfaces, the routes, and the sockets.
+//! `/proc/net` and `/sys/class/net`: the interfaces, the routes, and the sockets.
 
-use core::net::{IpAddr, Ipv4Addr, SocketAddr};
+use core::net::{IpAddr, SocketAddr};
 
+use tidelock_net::routing::{Interface, Route, RouteKind, scope, table};
 use tidelock_net::{Family, Protocol, ShownTimer};
 
 use super::Shape::{self, *};
 use super::{Subject, line};
 use crate::prelude::*;
 use crate::socket;
-use crate::socket::interfaces::{self, ETHERNET_INDEX, Interface, LOOPBACK_INDEX};
+use crate::socket::interfaces;
+use crate::socket::reconfiguring::{RTF_GATEWAY, RTF_HOST, RTF_REJECT, RTF_UP};
 use crate::socket::statistics::{self, LINK_FIELDS};
 
 const NO_NEIGHBOURS: &str =
@@ -62,27 +64,38 @@ pub const TABLES: &[(&str, Shape)] = &[
     ),
 ];
 
-pub const INTERFACES: &[(&str, Shape)] =
-    &[("eth0", About(ETHERNET_INDEX, &INTERFACE)), ("lo", About(LOOPBACK_INDEX, &INTERFACE))];
+pub const INTERFACES: &[(&str, Shape)] = &[("", Named(names, &INTERFACE))];
+
+/// Each interface's name and index, by name.
+pub fn names(kernel: &Kernel) -> Vec<(String, u32)> {
+    let all = interfaces::routing(kernel).interfaces().iter();
+    BTreeSet::from_iter(all.map(|each| (String::from(&*each.name), each.index)))
+        .into_iter()
+        .collect()
+}
 
 static INTERFACE: Shape = Dir(&[
-    ("addr_len", Fixed("6")),
+    (
+        "addr_len",
+        Composed(|kernel, subject| {
+            line(interfaces::hardware_address(interface(kernel, subject)?).len())
+        }),
+    ),
     (
         "address",
         Composed(|kernel, subject| {
-            line(
-                interface(kernel, subject)?
-                    .hardware_address
-                    .map(|byte| format!("{byte:02x}"))
-                    .join(":"),
-            )
+            let bytes = interfaces::hardware_address(interface(kernel, subject)?).iter();
+            line(Vec::from_iter(bytes.map(|byte| format!("{byte:02x}"))).join(":"))
         }),
     ),
-    ("carrier", Fixed("1")),
+    (
+        "carrier",
+        Composed(|kernel, subject| line(u8::from(interface(kernel, subject)?.is_running()))),
+    ),
     (
         "flags",
         Composed(|kernel, subject| {
-            line(format_args!("{:#x}", interface(kernel, subject)?.flags & 0xffbf))
+            line(format_args!("{:#x}", interfaces::flags(interface(kernel, subject)?) & 0xffbf))
         }),
     ),
     ("ifindex", Composed(|_, subject| line(subject.number))),
@@ -90,13 +103,16 @@ static INTERFACE: Shape = Dir(&[
     ("mtu", Composed(|kernel, subject| line(interface(kernel, subject)?.mtu))),
     (
         "operstate",
-        Composed(|_, subject| {
-            line(if subject.number == LOOPBACK_INDEX { "unknown" } else { "up" })
+        Composed(|kernel, subject| {
+            line(interfaces::operational_state(interface(kernel, subject)?).1)
         }),
     ),
     ("statistics", Dir(&COUNTERS)),
-    ("tx_queue_len", Composed(|_, _| line(interfaces::TRANSMIT_QUEUE_PACKETS))),
-    ("type", Composed(|kernel, subject| line(interface(kernel, subject)?.hardware_type))),
+    ("tx_queue_len", Composed(|kernel, subject| line(interface(kernel, subject)?.queue_packets))),
+    (
+        "type",
+        Composed(|kernel, subject| line(interfaces::hardware_type(interface(kernel, subject)?))),
+    ),
 ]);
 
 /// Those that are left at zero count errors, which no interface of ours has.
@@ -111,6 +127,7 @@ static COUNTERS: [(&str, Shape); LINK_FIELDS.len()] = {
     entries[1].1 = Composed(counter::<1>);
     entries[2].1 = Composed(counter::<2>);
     entries[3].1 = Composed(counter::<3>);
+    entries[7].1 = Composed(counter::<7>);
     entries[8].1 = Composed(counter::<8>);
     entries
 };
@@ -119,7 +136,7 @@ fn counter<const FIELD: usize>(kernel: &mut Kernel, subject: Subject) -> Result<
     line(statistics::of_link(kernel, subject.number)[FIELD])
 }
 
-fn interface(kernel: &Kernel, subject: Subject) -> Result<Interface, Errno> {
+pub fn interface(kernel: &Kernel, subject: Subject) -> Result<&Interface, Errno> {
     interfaces::with_index(kernel, subject.number).ok_or(Errno::ENODEV)
 }
 
@@ -133,32 +150,25 @@ fn neighbour_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 
 fn ipv6_addresses(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     let mut text = String::new();
-    for interface @ Interface { index, name, .. } in interfaces::all(kernel) {
-        for (address, prefix_bits) in interface.addresses() {
-            let IpAddr::V6(address) = address else { continue };
-            let scope = match address.is_unicast_link_local() {
-                true => 0x20,
-                false => {
-                    if interface.is_loopback() {
-                        0x10
-                    } else {
-                        0
-                    }
-                }
-            };
-            text += &format!(
-                "{:032x} {index:02x} {prefix_bits:02x} {scope:02x} 80 {name:>8}\n",
-                address.to_bits()
-            );
-        }
+    for (Interface { index, name, .. }, address) in interfaces::addresses(kernel, false) {
+        let scope = match address.scope {
+            scope::HOST => 0x10,
+            scope::LINK => 0x20,
+            scope::SITE => 0x40,
+            _ => 0,
+        };
+        let (digits, bits) = (digits(Some(address.local)), address.prefix_bits);
+        let flags =
+            address.flags as u8 | if address.valid_until == Instant::NEVER { 0x80 } else { 0 };
+        text += &format!("{digits} {index:02x} {bits:02x} {scope:02x} {flags:02x} {name:>8}\n");
     }
     Ok(text.into())
 }
 
 fn ipv4_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     let mut text = String::from("Idx\tDevice    : Count Querier\tGroup    Users Timer\tReporter\n");
-    for Interface { index, name, .. } in interfaces::all(kernel) {
-        let mut groups = kernel.network.stack.groups(index);
+    for Interface { index, name, .. } in interfaces::routing(kernel).interfaces() {
+        let mut groups = kernel.network.stack.groups(*index);
         groups.retain(|group, _| group.is_ipv4());
         text += &format!("{index}\t{name:<10}: {:5}      V3\n", groups.len());
         for (group, users) in groups.into_iter().rev() {
@@ -170,8 +180,8 @@ fn ipv4_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 
 fn ipv6_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     let mut text = String::new();
-    for Interface { index, name, .. } in interfaces::all(kernel) {
-        for (group, users) in kernel.network.stack.groups(index).into_iter().rev() {
+    for Interface { index, name, .. } in interfaces::routing(kernel).interfaces() {
+        for (group, users) in kernel.network.stack.groups(*index).into_iter().rev() {
             let IpAddr::V6(group) = group else { continue };
             text +=
                 &format!("{index:<4} {name:<15} {:032x} {users:5} 0000000C 0\n", group.to_bits());
@@ -180,38 +190,50 @@ fn ipv6_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     Ok(text.into())
 }
 
+/// An IPv6 address with no colons, or zeros.
+fn digits(address: Option<IpAddr>) -> String {
+    format!("{:032x}", if let Some(IpAddr::V6(address)) = address { address.to_bits() } else { 0 })
+}
+
+fn flags_of(route: &Route) -> u32 {
+    let gateway = if route.hop.gateway.is_some() { RTF_GATEWAY } else { 0 };
+    let rejects = matches!(route.kind, RouteKind::Unreachable | RouteKind::Prohibit);
+    RTF_UP | gateway | if rejects { RTF_REJECT } else { 0 }
+}
+
 fn ipv6_routes(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let [loopback, ethernet] = interfaces::all(kernel);
-    let row = |(target, bits, name): (u128, u8, &str)| {
-        let (gateway, flags) =
-            if bits == 0 { (interfaces::GATEWAY_V6.to_bits(), 3) } else { (0, 1) };
-        format!(
-            "{target:032x} {bits:02x} {:032x} 00 {gateway:032x} 00000100 00000001 00000000 {flags:08x} {name:>8}\n",
-            0
-        )
-    };
-    let rows = [
-        (1, 128, loopback.name),
-        (ethernet.v6.to_bits() >> 64 << 64, 64, ethernet.name),
-        (0xfe80 << 112, 64, ethernet.name),
-        (0, 0, ethernet.name),
-    ];
-    Ok(rows.map(row).concat().into())
+    /// Linux's `RTF_LOCAL` and `RTF_NONEXTHOP`.
+    const LOCAL: u32 = 0x8020_0000;
+    let (routing, mut text) = (interfaces::routing(kernel), String::new());
+    for route in routing.routes().iter().filter(|route| route.to.address.is_ipv6()) {
+        let flags = flags_of(route) | if route.kind == RouteKind::Local { LOCAL } else { 0 };
+        let (to, bits, metric) = (digits(Some(route.to.address)), route.to.bits, route.metric);
+        for hop in route.hops() {
+            let name = routing.interface(hop.interface).map_or("", |interface| &interface.name);
+            let (from, gateway) = (digits(None), digits(hop.gateway));
+            text += &format!(
+                "{to} {bits:02x} {from} 00 {gateway} {metric:08x} 00000001 00000000 {flags:08x} {name:>8}\n"
+            );
+        }
+    }
+    Ok(text.into())
 }
 
 fn routes(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    const HEAD: &str =
-        "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n";
-    let [_, ethernet] = interfaces::all(kernel);
-    let rows = [Ipv4Addr::UNSPECIFIED, ethernet.netmask()].map(|mask| {
-        let (gateway, flags) = match mask.is_unspecified() {
-            true => (words(interfaces::GATEWAY_V4.into()), 3),
-            false => (words(Ipv4Addr::UNSPECIFIED.into()), 1),
-        };
-        let (target, mask) = (words((ethernet.v4 & mask).into()), words(mask.into()));
-        format!("{}\t{target}\t{gateway}\t{flags:04X}\t0\t0\t0\t{mask}\t0\t0\t0\n", ethernet.name)
-    });
-    Ok([HEAD, &rows.concat()].concat().into())
+    let mut text = String::from(
+        "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n",
+    );
+    let routing = interfaces::routing(kernel);
+    let main = routing.routes().iter().filter(|route| route.table == table::MAIN);
+    for route @ Route { to, hop, metric, .. } in main.filter(|route| route.to.address.is_ipv4()) {
+        let name = routing.interface(hop.interface).map_or("*", |interface| &interface.name);
+        let gateway = words(hop.gateway.filter(IpAddr::is_ipv4).unwrap_or([0; 4].into()));
+        let flags = flags_of(route) | if to.bits == 32 { RTF_HOST } else { 0 };
+        let (target, mask) = (words(to.address), words(to.netmask()));
+        text +=
+            &format!("{name}\t{target}\t{gateway}\t{flags:04X}\t0\t0\t{metric}\t{mask}\t0\t0\t0\n");
+    }
+    Ok(text.into())
 }
 
 fn sockets(kernel: &mut Kernel, family: Family, protocol: Protocol) -> Result<Vec<u8>> {

@@ -1,13 +1,15 @@
 //! `/proc/sys/net`. It tells how the simulated stack behaves, so that little of it can be changed.
 
 use linux_raw_sys::net::{TCP_KEEPCNT, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_SYNCNT};
-use tidelock_net::DATAGRAM_BUFFER_BYTES;
+use tidelock_net::routing::Interface;
+use tidelock_net::{DATAGRAM_BUFFER_BYTES, Family};
 use tidelock_protocol::world::SocketBuffer;
 
 use super::Shape::{self, *};
-use super::{Table, line};
-use crate::filesystem::pseudo::Tuning;
+use super::{Subject, Table, line};
+use crate::filesystem::pseudo::{Tuning, number_in};
 use crate::prelude::*;
+use crate::socket::interfaces;
 use crate::socket::tuning::{self, Tunable};
 
 pub const ENTRIES: Table = &[
@@ -46,9 +48,9 @@ const SOCKETS: Table = &[
 ];
 
 const IPV4: Table = &[
-    ("conf", Dir(&each_interface(IPV4_INTERFACE))),
+    ("conf", Dir(&each_interface(&Dir(IPV4_INTERFACE)))),
     ("ip_default_ttl", Obeyed("64")),
-    ("ip_forward", Obeyed("0")),
+    ("ip_forward", Control(forwarding::<true>, set_forwarding::<true>)),
     ("ip_local_port_range", Obeyed("32768\t60999")),
     ("ip_unprivileged_port_start", Obeyed("0")),
     ("ping_group_range", Obeyed("0\t2147483647")),
@@ -116,11 +118,12 @@ const IPV4: Table = &[
 ];
 
 const IPV4_INTERFACE: Table = &[
+    ("forwarding", Control(forwarding::<true>, set_forwarding::<true>)),
     (
         "",
         Rows(lines! {
             Obeyed {
-                "forwarding": "0", "mc_forwarding": "0", "proxy_arp": "0", "route_localnet": "0",
+                "mc_forwarding": "0", "proxy_arp": "0", "route_localnet": "0",
             }
             Setting {
                 "accept_local": "0", "accept_redirects": "0", "accept_source_route": "0", "arp_accept": "0",
@@ -141,7 +144,7 @@ const IPV4_INTERFACE: Table = &[
 
 const IPV6: Table = &[
     ("bindv6only", Obeyed("0")),
-    ("conf", Dir(&each_interface(IPV6_INTERFACE))),
+    ("conf", Dir(&each_interface(&Dir(IPV6_INTERFACE)))),
     ("ip_nonlocal_bind", Obeyed("0")),
     (
         "",
@@ -154,11 +157,13 @@ const IPV6: Table = &[
 ];
 
 const IPV6_INTERFACE: Table = &[
+    ("disable_ipv6", Control(|kernel, subject| line(u8::from(!settings(kernel, subject)?.has_ipv6)), disable_ipv6)),
+    ("forwarding", Control(forwarding::<false>, set_forwarding::<false>)),
     (
         "",
         Rows(lines! {
             Obeyed {
-                "disable_ipv6": "0", "forwarding": "0", "hop_limit": "64", "proxy_ndp": "0",
+                "hop_limit": "64", "proxy_ndp": "0",
                 "use_tempaddr": "0",
             }
             Setting {
@@ -177,13 +182,66 @@ const IPV6_INTERFACE: Table = &[
     ),
 ];
 
-const fn each_interface(settings: Table) -> [(&'static str, Shape); 4] {
+/// What the numbers of the subjects `all` and `default` are, where an interface has its index. An entry that is
+/// about no interface, such as `ip_forward`, has the first.
+const ALL: u32 = 0;
+const DEFAULT: u32 = u32::MAX;
+
+const fn each_interface(settings: &'static Shape) -> [(&'static str, Shape); 3] {
     [
-        ("all", Dir(settings)),
-        ("default", Dir(settings)),
-        ("eth0", Dir(settings)),
-        ("lo", Dir(settings)),
+        ("all", About(ALL, settings)),
+        ("default", About(DEFAULT, settings)),
+        ("", Named(super::network::names, settings)),
     ]
+}
+
+fn settings(kernel: &Kernel, subject: Subject) -> Result<&Interface, Errno> {
+    match subject.number {
+        ALL | DEFAULT => Ok(interfaces::routing(kernel).template()),
+        _ => super::network::interface(kernel, subject),
+    }
+}
+
+/// Makes a change to the interface that is the subject, to those to come, or to both of those and all others.
+fn change_settings(kernel: &mut Kernel, subject: Subject, change: impl Fn(&mut Interface)) {
+    interfaces::reconfigure(kernel, |routing| {
+        let all = routing.interfaces().iter().map(|interface| interface.index);
+        for index in Vec::from_iter(all.filter(|&index| [ALL, index].contains(&subject.number))) {
+            routing.change_interface(index, &change);
+        }
+        if [ALL, DEFAULT].contains(&subject.number) {
+            change(routing.template_mut());
+        }
+    });
+}
+
+fn forwarding<const IS_V4: bool>(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let family = if IS_V4 { Family::V4 } else { Family::V6 };
+    line(u8::from(match subject.number {
+        ALL => interfaces::routing(kernel).forwards(family),
+        _ => *{ settings(kernel, subject)?.forwards }.of_mut(family),
+    }))
+}
+
+fn set_forwarding<const IS_V4: bool>(
+    kernel: &mut Kernel,
+    subject: Subject,
+    text: &[u8],
+) -> Result<()> {
+    let (family, is_on) = (if IS_V4 { Family::V4 } else { Family::V6 }, number_in(text)? != 0);
+    match subject.number {
+        ALL => interfaces::reconfigure(kernel, |routing| routing.set_forwarding(family, is_on)),
+        _ => {
+            change_settings(kernel, subject, |interface| *interface.forwards.of_mut(family) = is_on)
+        }
+    }
+    Ok(())
+}
+
+fn disable_ipv6(kernel: &mut Kernel, subject: Subject, text: &[u8]) -> Result<()> {
+    let has_ipv6 = number_in(text)? == 0;
+    change_settings(kernel, subject, |interface| interface.has_ipv6 = has_ipv6);
+    Ok(())
 }
 
 impl Tuning for Tunable {

@@ -102,6 +102,14 @@ impl Hooks for Kernel {
         supervisor::on_send(self);
     }
 
+    fn on_ethernet_address(&mut self, address: core::net::IpAddr, is_new: bool) {
+        supervisor::absence::claim(self, address, is_new);
+    }
+
+    fn open_tunnel(&mut self, flags: u32) -> FileId {
+        crate::socket::tunnel::open(self, flags)
+    }
+
     fn open_order_channel(&mut self, flags: u32) -> FileId {
         supervisor::orders::open(self, flags)
     }

@@ -310,6 +310,7 @@ impl Kernel {
         while let Some((id, events)) = self.network.stack.next_event() {
             socket::announce(self, id, events);
         }
+        socket::interfaces::pass_on_own_news(self);
     }
 
     /// The horizon lies past the time at which the user opens a shell, on this host or another.

@@ -12,10 +12,12 @@ mod message;
 mod netlink;
 mod open;
 pub mod options;
+pub mod reconfiguring;
 pub mod statistics;
 mod tcp_info;
 mod transfer;
 pub mod tuning;
+pub mod tunnel;
 mod unix;
 
 use core::cell::{Cell, RefCell};
@@ -46,6 +48,7 @@ pub struct Sockets {
     unix: unix::Table,
     flows: inet::policy::Flows,
     tuning: tuning::Tuning,
+    tunnels: tunnel::Readers,
     netlink_ports: BTreeMap<u32, Rc<netlink::State>>,
 }
 

@@ -11,7 +11,7 @@ use tidelock_net::counters::{FamilyCounters, IcmpCounters, InterfaceCounters, Tr
 use tidelock_net::{DEFAULT_HOP_LIMIT, Family, Listing, Protocol, State};
 
 use super::Socket;
-use super::interfaces::{self, ETHERNET_INDEX};
+use super::interfaces;
 use crate::prelude::*;
 
 type Columns = Vec<(&'static str, u64)>;
@@ -27,13 +27,13 @@ pub const LINK_FIELDS: [&str; 24] = [
 
 /// `rtnl_link_stats64`. What a link loses or its queue drops is unknown to the host.
 pub fn of_link(kernel: &Kernel, index: u32) -> [u64; 25] {
-    let InterfaceCounters { received, sent, multicasts } =
-        *kernel.network.stack.counters().interface(index);
-    let ethernet_header_bytes = if index == ETHERNET_INDEX { 14 } else { 0 };
+    let InterfaceCounters { received, sent, multicasts, sent_dropped } =
+        kernel.network.stack.interface_counters(index);
+    let ethernet_header_bytes = if index == tidelock_net::ETHERNET_INDEX { 14 } else { 0 };
     let bytes = |traffic: Traffic| traffic.bytes + traffic.packets * ethernet_header_bytes;
     let mut fields = [0; 25];
     fields[..4].copy_from_slice(&[received.packets, sent.packets, bytes(received), bytes(sent)]);
-    fields[8] = multicasts;
+    (fields[7], fields[8]) = (sent_dropped, multicasts);
     fields
 }
 
@@ -43,12 +43,12 @@ pub fn dev(kernel: &Kernel) -> String {
         face |bytes    packets errs drop fifo frame compressed multicast|\
         bytes    packets errs drop fifo colls carrier compressed\n",
     );
-    for interface in interfaces::all(kernel) {
-        let [rx_packets, tx_packets, rx_bytes, tx_bytes, _, _, _, _, multicasts, ..] =
+    for interface in interfaces::routing(kernel).interfaces() {
+        let [rx_packets, tx_packets, rx_bytes, tx_bytes, _, _, _, dropped, multicasts, ..] =
             of_link(kernel, interface.index);
         text += &format!(
             "{:>6}: {rx_bytes:7} {rx_packets:7}    0    0    0     0          0 {multicasts:9} \
-             {tx_bytes:8} {tx_packets:7}    0    0    0     0       0          0\n",
+             {tx_bytes:8} {tx_packets:7}    0 {dropped:4}    0     0       0          0\n",
             interface.name
         );
     }
@@ -87,7 +87,8 @@ pub fn snmp(kernel: &Kernel) -> String {
     const TCP: &str = "RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets \
         CurrEstab InSegs OutSegs RetransSegs InErrs OutRsts InCsumErrors";
     let v4 = kernel.network.stack.counters().family(Family::V4);
-    let settings = [("Forwarding", 2), ("DefaultTTL", DEFAULT_HOP_LIMIT.into())];
+    let forwarding = if interfaces::routing(kernel).forwards(Family::V4) { 1 } else { 2 };
+    let settings = [("Forwarding", forwarding), ("DefaultTTL", DEFAULT_HOP_LIMIT.into())];
     let (ip, udp) = ([&settings[..], &ip_columns(kernel, Family::V4)].concat(), udp_columns(v4));
     [
         section("Ip", IP, &ip),
@@ -152,6 +153,9 @@ fn ip_columns(kernel: &Kernel, family: Family) -> Columns {
     vec![
         ("InReceives", ip.received.packets),
         ("InDelivers", ip.in_delivers),
+        ("InAddrErrors", ip.in_addr_errors),
+        ("ForwDatagrams", ip.forwarded),
+        ("OutForwDatagrams", ip.forwarded),
         ("OutRequests", ip.out_requests),
         ("OutDiscards", ip.out_discards),
         ("ReasmTimeout", failures.0),

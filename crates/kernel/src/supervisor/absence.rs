@@ -1,4 +1,7 @@
-//! Tells a host's neighbours when nobody answers for its address any more, so that they get `EHOSTUNREACH`.
+//! Does the work of ARP. It tells a host's neighbours of the addresses that programs add, and when nobody
+//! answers for its address any more, so that they get `EHOSTUNREACH`.
+
+use core::net::IpAddr;
 
 use tidelock_protocol::notice::Notice;
 
@@ -22,6 +25,15 @@ pub fn begin(kernel: &mut Kernel, until: Instant) {
 pub fn end(kernel: &mut Kernel) {
     if core::mem::take(&mut kernel.supervisor.faults.is_known_absent) {
         announce(kernel, Instant::NEVER);
+    }
+}
+
+/// The host has begun to answer for `address`, or has ceased to. The world knows of the host's own addresses.
+pub fn claim(kernel: &mut Kernel, address: IpAddr, is_held: bool) {
+    if kernel.world.host_at(address) != Some(kernel.host) {
+        for neighbour in kernel.world.neighbours(kernel.host) {
+            notice::send(kernel, neighbour, Notice::Claim { address, is_held });
+        }
     }
 }
 

@@ -9,7 +9,7 @@
 //! one timer, when no thread is running. The rest of the kernel tells it of exits, output and ports,
 //! and the supervisors of other hosts reach it by [`notice`]s.
 
-mod absence;
+pub mod absence;
 mod amendments;
 pub mod barrier;
 mod bus_errors;
@@ -156,7 +156,7 @@ impl Supervisor {
 pub fn start(kernel: &mut Kernel) {
     sharers::find(kernel);
     if !kernel.plan.spare_addresses.is_empty() {
-        kernel.network.follow_move(kernel.host, kernel.world.ipv4(kernel.host));
+        kernel.network.follow_move(kernel.now, kernel.host, kernel.world.ipv4(kernel.host));
     }
     if kernel.plan.may_lose_power() || kernel.world.fault_origin().is_none() {
         kernel.network.prepare_to_recall();

@@ -75,7 +75,12 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
             crate::filesystem::mirror::repeat(kernel, (source, number), path, change, bytes)
         }
         Notice::Pod(state) => return kernel.network.follow_pod(source, state),
-        Notice::Moved { address } => return kernel.network.follow_move(source, address.into()),
+        Notice::Moved { address } => {
+            return kernel.network.follow_move(kernel.now, source, address.into());
+        }
+        Notice::Claim { address, is_held } => {
+            return kernel.network.follow_claim(source, address, is_held);
+        }
         Notice::Absent { address, from } => {
             return kernel.network.follow_absence(address.into(), from);
         }

@@ -77,7 +77,7 @@ impl Nat {
             let Some(joined) = self.reassembly.add(now, &header, fragment, payload) else {
                 return Translation::Incomplete;
             };
-            whole = joined;
+            (whole, header.may_fragment) = (joined, false);
             payload = &whole;
         }
         let Some(flow) = Flow::of(&header, payload) else { return Translation::Drop };
@@ -87,11 +87,12 @@ impl Nat {
             return Translation::Pass(&self.packet);
         }
         if header.hop_limit <= 1 {
-            return Translation::Drop;
+            // The stack tells a sender inside that its packet has expired.
+            let goes_out = is_from_inside && !self.is_external(header.destination);
+            return if goes_out { Translation::Pass(&self.packet) } else { Translation::Drop };
         }
         match self.map(now, is_from_inside, flow) {
             Some(translated) => {
-                header.hop_limit -= 1;
                 translated.rewrite(header, payload, &mut self.packet);
                 Translation::Pass(&self.packet)
             }

@@ -9,7 +9,7 @@ use tidelock_protocol::world::{Chance, Path};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use super::faults::Action;
-use super::{Inbound, Node, Outside, forwards};
+use super::{Inbound, Node, Outside};
 use crate::filter::{Filter, Flow, Held};
 
 impl Node<'_> {
@@ -118,7 +118,7 @@ impl Node<'_> {
                     false => Event::PacketReleased { source, sequence },
                 }));
             }
-            if !is_dropped && !forwards(&self.nat, &mut self.stack, &held.packet) {
+            if !is_dropped {
                 self.stack.handle_packet(now, &held.packet);
             }
         }

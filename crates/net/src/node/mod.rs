@@ -40,6 +40,7 @@ use crate::dns::Resolver;
 use crate::filter::{Filter, Flow};
 use crate::link::{Load, Wire};
 use crate::nat::{Nat, Translation};
+use crate::routing::Attachment;
 use crate::wire::{self, IpHeader};
 use crate::{Room, Stack};
 
@@ -76,6 +77,8 @@ pub struct Node<'a> {
     host: HostId,
     steady: Steady,
     is_down: bool,
+    /// The host runs no programs, and what it passes on can't wait.
+    is_router: bool,
     uplink: Wire,
     downlink: Wire,
     /// Packets on the downlink.
@@ -106,18 +109,22 @@ pub struct Node<'a> {
 impl<'a> Node<'a> {
     pub fn new(world: World<'a>, host: HostId, plan: &NetworkPlan) -> Self {
         let random = |purpose| Random::new(world.seed(), world.name(host), purpose);
-        let broadcast = moves::broadcast_for(&world, world.ipv4(host));
+        let attachment = Attachment {
+            resolver: Some(world.zone().resolver),
+            secondaries: Vec::from_iter(plan.secondary_address),
+            has_broadcast: moves::has_broadcast(&world, world.ipv4(host)),
+            is_router: plan.nat.is_some(),
+            ..Attachment::new(world.ipv4(host), world.ipv6(host))
+        };
         let nat =
             plan.nat.map(|nat| Nat::new(nat, world.ipv4(host), world.ipv6(host), random("NAT")));
         Self {
-            stack: Stack::new(world.ipv4(host), world.ipv6(host), random("ports"))
-                .with_broadcast(broadcast)
-                .with_resolver(world.zone().resolver)
-                .with_secondary(plan.secondary_address),
+            stack: Stack::attached(attachment, random("ports")),
             world,
             host,
             steady: Steady::new(&world, host),
             is_down: false,
+            is_router: nat.is_some(),
             // A host waits for room on its uplink. A NAT can't, so it needs a real queue there too.
             uplink: if nat.is_some() { Wire::new(plan.queue) } else { Wire::paced() },
             downlink: Wire::new(plan.queue),
@@ -183,13 +190,12 @@ impl<'a> Node<'a> {
         self.filter.get_or_insert_default()
     }
 
-    /// What a NAT passes on can't wait.
     fn room(&self, now: Instant) -> Room {
         let gives_way = self.filter.as_ref().is_some_and(|filter| filter.outgoing.is_next());
         match self.uplink.has_room(now) {
-            _ if gives_way && self.nat.is_none() => Room::None,
+            _ if gives_way && !self.is_router => Room::None,
             true => Room::ForAll,
-            false if self.uplink.may_overdraw(now) || self.nat.is_some() => Room::ForControl,
+            false if self.uplink.may_overdraw(now) || self.is_router => Room::ForControl,
             false => Room::None,
         }
     }
@@ -303,12 +309,9 @@ impl<'a> Node<'a> {
                 continue;
             }
             let packet = self.inbound.front(&mut self.packet);
-            if forwards(&self.nat, &mut self.stack, packet) {
-                self.inbound.pop();
-                continue;
-            }
             let is_tcp = |(header, _): (IpHeader, _)| header.protocol == wire::TCP;
-            if packet.len() >= LARGE_PACKET_BYTES && IpHeader::parse(packet).is_some_and(is_tcp) {
+            let is_large = packet.len() >= LARGE_PACKET_BYTES && !self.is_router;
+            if is_large && IpHeader::parse(packet).is_some_and(is_tcp) {
                 self.moderated_until = now + MODERATION;
             }
             self.stack.handle_packet(now, packet);
@@ -337,22 +340,24 @@ impl<'a> Node<'a> {
         while self.stack.poll_transmit(now, self.room(now), &mut packet) {
             self.filter.iter_mut().for_each(|filter| filter.outgoing.note_new(packet.len()));
             let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
-            if self.stack.is_resolver(header.destination) {
+            let neighbour = self.stack.latest_neighbour();
+            let hop = neighbour.unwrap_or(header.destination);
+            if self.stack.routing().is_resolver(header.destination) {
                 let (world, host) = (self.world, self.host);
                 self.resolver.get_or_insert_with(|| Resolver::new(world, host)).hear(now, &packet);
-            } else if let Some(peer) = self.next_hop(header.destination) {
+            } else if let Some(peer) = self.claimant(neighbour).or_else(|| self.next_hop(hop)) {
                 self.recent_peer = Some(peer);
                 if self.neighbours.is_some() {
-                    self.solicit(now, header.destination, &packet);
+                    self.solicit(now, hop, &packet);
                 }
                 let flow = self.flow_of(Direction::Out, peer, &packet);
                 if !flow.is_some_and(|flow| self.stops(now, flow, &packet, outside)) {
                     self.send(now, (peer, flow.as_ref()), &packet, outside);
                 }
-            } else if self.stack.is_group(header.destination) {
+            } else if self.stack.routing().is_group(header.destination) {
                 self.flood(now, header.destination, &packet, outside);
             } else {
-                self.solicit(now, header.destination, &packet);
+                self.solicit(now, hop, &packet);
                 self.discard(self.host, &packet, Dropped::NoRoute, outside);
             }
         }
@@ -396,9 +401,9 @@ impl<'a> Node<'a> {
     ) -> Result<Crossing, Dropped> {
         let rate = |link: Link| link.up_bits_per_second;
         // A host's own flows have taken turns already. Those that a NAT passes on have not.
-        let load = match self.nat {
-            None => Load { flow: 0, bytes: bytes.len() as u64 },
-            Some(_) => load(self.host, bytes),
+        let load = match self.is_router {
+            false => Load { flow: 0, bytes: bytes.len() as u64 },
+            true => load(self.host, bytes),
         };
         let up = self.steady.carry((&self.world, self.host), &mut self.uplink, now, load, rate)?;
         if !self.steady.has_link() {
@@ -479,14 +484,6 @@ impl<'a> Node<'a> {
         self.sent += 1;
         self.sent - 1
     }
-}
-
-/// Whether the host is a NAT, and has passed the packet on.
-#[inline]
-fn forwards(nat: &Option<Box<Nat>>, stack: &mut Stack, packet: &[u8]) -> bool {
-    let Some(nat) = nat else { return false };
-    let onward = IpHeader::parse(packet).filter(|(header, _)| !nat.is_external(header.destination));
-    onward.map(|(header, payload)| stack.forward(header, payload)).is_some()
 }
 
 /// A flow is a source, and the ports if the packet shows any.

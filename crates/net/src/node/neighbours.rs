@@ -21,6 +21,8 @@ const MAX_WAITING_PACKETS: usize = 256;
 pub(super) struct Neighbours {
     /// For the addresses of hosts that are down or have moved.
     vacant_from: BTreeMap<Ipv4Addr, Instant>,
+    /// The addresses that programs on the LAN have added to their hosts' `eth0`.
+    claims: BTreeMap<IpAddr, HostId>,
     waiting: BTreeMap<IpAddr, VecDeque<Box<[u8]>>>,
     /// One for each of `waiting`, in order.
     deadlines: VecDeque<(Instant, IpAddr)>,
@@ -47,7 +49,26 @@ impl Node<'_> {
         vacant_from.extend((from < Instant::NEVER).then_some((address, earlier.min(from))));
     }
 
+    /// `host` answers for `address` from now on, or no longer. The latest claim holds, as after a gratuitous ARP.
+    pub fn follow_claim(&mut self, host: HostId, address: IpAddr, is_claimed: bool) {
+        let claims = &mut self.neighbours.get_or_insert_default().claims;
+        if is_claimed {
+            claims.insert(address, host);
+        } else if claims.get(&address) == Some(&host) {
+            claims.remove(&address);
+        }
+    }
+
+    /// The host that has claimed a neighbour's address.
+    #[inline]
+    pub(super) fn claimant(&self, neighbour: Option<IpAddr>) -> Option<HostId> {
+        self.neighbours.as_ref()?.claims.get(&neighbour?).copied()
+    }
+
     fn is_vacant(&self, now: Instant, address: IpAddr) -> bool {
+        if self.claimant(Some(address)).is_some() {
+            return false;
+        }
         let is_on_link = |v4: &_| network::share_subnet(self.stack.addresses().0, *v4);
         let Some(v4) = ipv4_for(address).filter(is_on_link).filter(|_| self.has_lan) else {
             return false;
@@ -59,7 +80,7 @@ impl Node<'_> {
     /// The host is sending `packet` to `address`.
     #[inline(never)]
     pub(super) fn solicit(&mut self, now: Instant, address: IpAddr, packet: &[u8]) {
-        if self.nat.is_some() || !self.is_vacant(now, address) {
+        if self.is_router || !self.is_vacant(now, address) {
             return;
         }
         let Neighbours { waiting, deadlines, .. } = &mut **self.neighbours.get_or_insert_default();

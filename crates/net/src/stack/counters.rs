@@ -6,8 +6,8 @@ use core::net::IpAddr;
 use tidelock_protocol::Instant;
 
 use super::Stack;
+use crate::Family;
 use crate::wire::IpHeader;
-use crate::{ETHERNET_INDEX, Family};
 
 /// What every TCP segment adds to comes first, so that it touches few cache lines.
 #[derive(Default)]
@@ -32,6 +32,8 @@ pub struct InterfaceCounters {
     pub sent: Traffic,
     /// Of the packets received.
     pub multicasts: u64,
+    /// What found a tunnel's queue full.
+    pub sent_dropped: u64,
 }
 
 #[derive(Default)]
@@ -65,6 +67,9 @@ pub struct FamilyCounters {
     pub out_bcast: Traffic,
     /// What found the host's own queue full.
     pub out_discards: u64,
+    /// What was for another host, and has been passed on or dropped.
+    pub forwarded: u64,
+    pub in_addr_errors: u64,
     pub reasm_reqds: u64,
     pub reasm_oks: u64,
     pub frag_oks: u64,
@@ -115,10 +120,6 @@ impl IcmpCounters {
 impl Counters {
     pub fn family(&self, family: Family) -> &FamilyCounters {
         &self.families[usize::from(family == Family::V6)]
-    }
-
-    pub fn interface(&self, index: u32) -> &InterfaceCounters {
-        if index == ETHERNET_INDEX { &self.ethernet } else { &self.loopback }
     }
 
     #[inline]

@@ -2,19 +2,19 @@
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
-use core::net::{IpAddr, Ipv4Addr, SocketAddr};
+use core::net::SocketAddr;
 use core::ops::Range;
 
 use tidelock_protocol::Instant;
 
-use super::groups::Membership;
+use super::groups::{Membership, stays_on_the_node};
 use super::output::Charge;
 use super::ports::Claim;
-use super::routes::Route;
 use super::socket::{Kind, Socket};
 use super::{Stack, icmp};
+use crate::LOOPBACK_INDEX;
 use crate::collections::PacketQueue;
-use crate::options::LOOPBACK_INDEX;
+use crate::routing::{Exit, Way};
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{
     DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, LentParts, Options, Origin, Outgoing,
@@ -50,6 +50,7 @@ pub struct ReceiveQueue {
 #[derive(Clone, Copy)]
 struct DatagramHeader {
     header: IpHeader,
+    way: Way,
     port: u16,
     segment_bytes: usize,
     /// It comes by `lo`, even if its destination is an address of `eth0`.
@@ -114,7 +115,8 @@ impl Stack {
     ) -> Result<(), Error> {
         self.ensure_port(id)?;
         let destination = self.sockets[id].import_peer(address)?;
-        let (source, remote) = self.datagram_ends(id, &Outgoing::default(), destination)?;
+        let (way @ Way { source, .. }, remote) =
+            self.ends(id, &Outgoing::default(), destination)?;
         let socket = &mut self.sockets[id];
         if socket.local.ip().is_unspecified() {
             socket.local.set_ip(source);
@@ -127,7 +129,7 @@ impl Stack {
             && envelope.header.destination.is_ipv4()
         {
             (envelope.header.source, envelope.header.destination) = (source, remote.ip());
-            envelope.port = remote.port();
+            (envelope.way, envelope.port) = (way, remote.port());
         }
         Ok(())
     }
@@ -137,46 +139,6 @@ impl Stack {
             Some(_) => Ok(()),
             None => self.claim_port(id, Claim::Receiving).map_err(|_| Error::WouldBlock),
         }
-    }
-
-    fn datagram_ends(
-        &self,
-        id: SocketId,
-        outgoing: &Outgoing,
-        destination: SocketAddr,
-    ) -> Result<(IpAddr, SocketAddr), Error> {
-        let socket = &self.sockets[id];
-        if self.addresses.is_broadcast(destination.ip()) && !socket.options.broadcast {
-            return Err(Error::AccessDenied);
-        }
-        let source = outgoing
-            .source
-            .map(|source| source.to_canonical())
-            .filter(|source| !source.is_unspecified());
-        if source.is_some_and(|source| source.is_ipv6() && !self.addresses.is_own(source)) {
-            return Err(Error::Invalid);
-        }
-        let mut source = source.unwrap_or_else(|| socket.source_towards(destination.ip()));
-        let is_open = source.is_unspecified() || self.addresses.is_group(source);
-        if is_open && destination.is_ipv4() && destination.ip().is_multicast() {
-            source = socket.options.multicast_source.into();
-        }
-        let mut ends = self.addresses.ends(source, destination)?;
-        if self.addresses.is_group(destination.ip())
-            && socket.casts_by_loopback(destination.ip(), outgoing.interface)
-        {
-            // `lo` has no route for IPv6's multicasts. We tell what it carries by the source.
-            if destination.is_ipv4() && (source.is_unspecified() || self.addresses.is_group(source))
-            {
-                ends.0 = Ipv4Addr::LOCALHOST.into();
-            } else if destination.is_ipv6() || !source.is_loopback() {
-                return Err(Error::NetworkUnreachable);
-            }
-        }
-        if socket.shuns_gateways(outgoing) && self.addresses.needs_v4_gateway(ends.1.ip()) {
-            return Err(Error::NetworkUnreachable);
-        }
-        if socket.may_use(ends.1.ip()) { Ok(ends) } else { Err(Error::NetworkUnreachable) }
     }
 
     /// Sends `length` bytes, which `fill` writes. A ping socket's begin with the ICMP header.
@@ -233,8 +195,8 @@ impl Stack {
         let Some((envelope, mut payload, lent)) = corked else { return Ok(()) };
         lent.renew(0, &mut payload);
         match self.sockets[id].protocol {
-            Protocol::Ping => self.send_echo(id, envelope.header, &payload)?,
-            Protocol::RawIcmp => self.send_raw(id, envelope.header, &payload)?,
+            Protocol::Ping => self.send_echo(id, (envelope.header, &envelope.way), &payload)?,
+            Protocol::RawIcmp => self.send_raw(id, (envelope.header, &envelope.way), &payload)?,
             _ if envelope.segment_bytes == 0 || payload.is_empty() => {
                 self.send_udp(id, &envelope, &payload);
                 self.looping_lent = lent;
@@ -260,12 +222,12 @@ impl Stack {
         (self.is_looping_by_lo, self.looping_lent) = Default::default();
     }
 
-    /// The IP header that a datagram would get, and its destination's port.
+    /// The IP header that a datagram would get, its destination's port, and its way.
     pub(super) fn route_datagram(
         &self,
         id: SocketId,
         outgoing: &Outgoing,
-    ) -> Result<(IpHeader, u16), Error> {
+    ) -> Result<(IpHeader, u16, Way), Error> {
         let socket = &self.sockets[id];
         let destination = match outgoing.destination {
             Some(address) if address.port() == 0 && socket.protocol == Protocol::Udp => {
@@ -274,13 +236,16 @@ impl Stack {
             Some(address) => socket.import_peer(address),
             None => socket.remote.ok_or(Error::DestinationRequired),
         };
-        let (source, destination) = self.datagram_ends(id, outgoing, destination?)?;
+        let (mut way @ Way { source, .. }, destination) = self.ends(id, outgoing, destination?)?;
         let protocol =
             if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
         let mut header = socket.header(protocol, source, destination.ip());
         header.traffic_class = outgoing.traffic_class.unwrap_or(header.traffic_class);
         header.hop_limit = outgoing.hop_limit.unwrap_or(header.hop_limit);
-        Ok((header, destination.port()))
+        if stays_on_the_node(&header) {
+            way.exit = Exit::Loopback;
+        }
+        Ok((header, destination.port(), way))
     }
 
     fn address_datagram(
@@ -288,7 +253,7 @@ impl Stack {
         id: SocketId,
         outgoing: Outgoing,
     ) -> Result<DatagramHeader, Error> {
-        let (header, port) = self.route_datagram(id, &outgoing)?;
+        let (header, port, way) = self.route_datagram(id, &outgoing)?;
         let socket = &mut self.sockets[id];
         if let Some(error) = socket.user_events.error.take() {
             return Err(error);
@@ -305,7 +270,13 @@ impl Stack {
         let asked = [outgoing.interface, options.device].into_iter().find(|&index| index != 0);
         let is_by_lo =
             header.destination.is_ipv4() && asked.map_or(is_for_any, |it| it == LOOPBACK_INDEX);
-        Ok(DatagramHeader { header, port, segment_bytes: outgoing.segment_bytes.into(), is_by_lo })
+        Ok(DatagramHeader {
+            header,
+            way,
+            port,
+            segment_bytes: outgoing.segment_bytes.into(),
+            is_by_lo,
+        })
     }
 
     fn check_length(
@@ -318,7 +289,8 @@ impl Stack {
         let added = if socket.protocol == Protocol::Udp { DATAGRAM_HEADER_BYTES } else { 0 };
         // IPv6's length field leaves its header out.
         let counted = if header.destination.is_ipv4() { header.bytes() } else { 0 };
-        let unfragmented = self.datagram_mtu(id, header) - header.bytes() - added;
+        let unfragmented =
+            self.datagram_mtu(id, header, &envelope.way).saturating_sub(header.bytes() + added);
         let is_segmented = envelope.segment_bytes > 0 && length > envelope.segment_bytes;
         let piece = if is_segmented { envelope.segment_bytes } else { length };
         let must_fit = is_segmented || socket.options.dont_fragment.towards(header.destination);
@@ -340,9 +312,9 @@ impl Stack {
     fn queue_too_long(
         &mut self,
         id: SocketId,
-        DatagramHeader { header, port, .. }: &DatagramHeader,
+        DatagramHeader { header, way, port, .. }: &DatagramHeader,
     ) {
-        let origin = Origin::Local { mtu: self.datagram_mtu(id, header) as u32 };
+        let origin = Origin::Local { mtu: self.datagram_mtu(id, header, way) as u32 };
         let socket = &mut self.sockets[id];
         // For IPv4, Linux names the port of the socket's peer, not that of the datagram.
         let port = if header.destination.is_ipv4() {
@@ -368,26 +340,31 @@ impl Stack {
         let length = (DATAGRAM_HEADER_BYTES + payload.len()) as u16;
         let fields =
             [self.sockets[id].local.port(), envelope.port, length, 0].map(u16::to_be_bytes);
-        self.emit_datagram(id, envelope.header, [fields.as_flattened(), payload]);
+        self.emit_datagram(id, (envelope.header, &envelope.way), [fields.as_flattened(), payload]);
     }
 
-    pub(super) fn emit_datagram(&mut self, id: SocketId, header: IpHeader, parts: [&[u8]; 2]) {
-        let (route, to) = (self.route_of(&header), header.destination);
+    pub(super) fn emit_datagram(
+        &mut self,
+        id: SocketId,
+        (header, way): (IpHeader, &Way),
+        parts: [&[u8]; 2],
+    ) {
+        let (exit, to) = (way.exit, header.destination);
         // The host hears its own broadcasts, and its multicasts unless the sender says otherwise.
         let is_looped = !to.is_multicast()
-            || header.source.is_loopback()
+            || way.interface == LOOPBACK_INDEX
             || self.sockets[id].options.multicast_loop.towards(to);
-        if route != Route::Link {
+        if exit != Exit::Link {
             // Such a datagram leaves the send buffer at once.
             self.announce_room(id);
         }
-        if is_looped && route == Route::Link && self.addresses.is_group(to) {
-            self.loop_back(&header, parts);
-        } else if !is_looped && route == Route::Loopback {
+        if is_looped && exit != Exit::Loopback && way.is_for_group() {
+            self.loop_back(way, &header, parts);
+        } else if !is_looped && exit == Exit::Loopback {
             return;
         }
         let Ok((receive_queue, _)) = self.sockets[id].receive_queue() else { return };
-        let charge = (route == Route::Link).then(|| {
+        let charge = (exit == Exit::Link).then(|| {
             if receive_queue.serial == 0 {
                 self.output.serials += 1;
                 receive_queue.serial = self.output.serials;
@@ -398,14 +375,15 @@ impl Stack {
             }
             Charge { socket: id, serial: receive_queue.serial, bytes }
         });
-        self.emit_by(route, self.datagram_mtu(id, &header), header, parts, charge);
+        self.emit_by(way, self.datagram_mtu(id, &header, way), header, parts, charge);
     }
 
-    fn datagram_mtu(&self, id: SocketId, header: &IpHeader) -> usize {
-        let asked = self.sockets[id].options.v6_mtu.filter(|_| header.destination.is_ipv6());
-        self.route_of(header)
-            .mtu(header.destination)
-            .min(asked.map_or(usize::MAX, |mtu| mtu as usize))
+    fn datagram_mtu(&self, id: SocketId, header: &IpHeader, way: &Way) -> usize {
+        let options = &self.sockets[id].options;
+        let asked = options.v6_mtu.filter(|_| header.destination.is_ipv6());
+        let ignores_path = options.ignores_path_mtu.towards(header.destination);
+        let mtu = if ignores_path { way.interface_mtu } else { way.mtu };
+        mtu.min(asked.unwrap_or(u32::MAX)) as usize
     }
 
     /// A datagram has gone onto the link.
@@ -500,13 +478,13 @@ impl Stack {
         let Some((fields, payload)) = bytes.split_at_checked(DATAGRAM_HEADER_BYTES) else { return };
         let remote = SocketAddr::new(header.source, u16_at(fields, 0));
         let local = SocketAddr::new(header.destination, u16_at(fields, 2));
-        if self.addresses.is_group(header.destination) {
+        if self.routing.is_group(header.destination) {
             let members = self.members(local, remote);
             self.counters.towards(header.source).udp.ignored_multi += u64::from(members.is_empty());
             for id in members {
                 self.deliver(now, id, header, remote, payload);
             }
-        } else if let Some(id) = self.find_receiver(Protocol::Udp, local, remote) {
+        } else if let Some(id) = self.find_receiver(Protocol::Udp, local, remote, self.arrival) {
             self.deliver(now, id, header, remote, payload);
         } else {
             self.counters.towards(header.source).udp.no_ports += 1;
@@ -522,15 +500,13 @@ impl Stack {
         source: SocketAddr,
         length: usize,
     ) -> Incoming {
-        let is_group = self.addresses.is_group(header.destination);
         Incoming {
             source,
             destination: header.destination,
             length,
             traffic_class: header.traffic_class,
             hop_limit: header.hop_limit,
-            loopback: self.is_looping_by_lo
-                || if is_group { header.source } else { header.destination }.is_loopback(),
+            interface: self.arrival,
             dropped_before: 0,
             arrival: now,
         }

@@ -2,17 +2,17 @@
 //!
 //! What is sent by `eth0` is copied to the host's own sockets, and goes to every other host on the
 //! LAN, whose stack drops it unless it is a member. So there is no IGMP or MLD, as behind a switch
-//! that doesn't snoop. What is sent by `lo` has a loopback source, and is known by that.
+//! that doesn't snoop.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use super::Stack;
-use super::routes::Route;
 use super::socket::{Kind, Socket};
+use crate::routing::Query;
 use crate::wire::IpHeader;
-use crate::{ETHERNET_INDEX, Error, LOOPBACK_INDEX, Outgoing, Protocol, SocketId};
+use crate::{Error, Protocol, SocketId};
 
 /// Every host is in these groups: RFC 1112, section 4, and RFC 4291, 2.7.1.
 const ALL_NODES: [IpAddr; 3] = [
@@ -30,23 +30,17 @@ pub struct Membership {
     interface: u32,
 }
 
-impl Membership {
-    fn for_packet(group: IpAddr, source: IpAddr) -> Self {
-        Self {
-            group,
-            interface: if source.is_loopback() { LOOPBACK_INDEX } else { ETHERNET_INDEX },
-        }
-    }
-}
-
 impl Stack {
-    /// An `interface` of zero is that of the default route.
+    /// An `interface` of zero is that of the route to the group.
     pub fn join_group(&mut self, id: SocketId, group: IpAddr, interface: u32) -> Result<(), Error> {
         let (receive_queue, _) = self.sockets[id].receive_queue()?;
-        let interface = if interface == 0 { ETHERNET_INDEX } else { interface };
         if !group.is_multicast() {
             return Err(Error::Invalid);
         }
+        let interface = match interface {
+            0 => self.routing.route(&Query::to(group)).map_err(|_| Error::NoDevice)?.1.interface,
+            named => named,
+        };
         if receive_queue.groups.contains(&Membership { group, interface }) {
             return Err(Error::AddressInUse);
         }
@@ -81,42 +75,21 @@ impl Stack {
         users
     }
 
-    /// The index of the only interface by which [`Self::send_datagram`] could send. There is none
-    /// for the host's own address and for groups, which either interface reaches.
-    pub fn only_interface(&self, id: SocketId, outgoing: &Outgoing) -> Option<u32> {
-        match self.route_datagram(id, outgoing).ok()?.0.destination {
-            to if to.is_loopback() => Some(LOOPBACK_INDEX),
-            to if self.addresses.is_own(to) || self.addresses.is_group(to) => None,
-            _ => Some(ETHERNET_INDEX),
-        }
-    }
-
-    /// The way that a datagram takes, apart from the copy that the host's own sockets may get.
-    pub(super) fn route_of(&self, header: &IpHeader) -> Route {
-        // A name server's stack may have a loopback address for its own, and must answer from it.
-        let is_by_lo = header.source.is_loopback() && header.source != self.addresses.v4;
-        match is_by_lo || stays_on_the_node(header) {
-            true => Route::Loopback,
-            false => self.addresses.route(header.destination),
-        }
-    }
-
-    /// Whether the host is in the multicast `group` on the interface that `source` is behind.
-    pub(super) fn is_member(&self, group: IpAddr, source: IpAddr) -> bool {
-        let wanted = Membership::for_packet(group, source);
+    /// Whether the host is in the multicast `group` on the interface that the present packet has come by.
+    pub(super) fn is_member(&self, group: IpAddr) -> bool {
+        let wanted = Membership { group, interface: self.arrival };
         ALL_NODES.contains(&group) || self.sockets.iter().any(|(_, it)| it.has_joined(wanted))
     }
 
     /// The sockets that get a datagram from `remote` to the port in `local` of a group that the host is in.
     pub(super) fn members(&self, local: SocketAddr, remote: SocketAddr) -> Vec<SocketId> {
-        let wanted @ Membership { interface, .. } = Membership::for_packet(local.ip(), remote.ip());
-        let is_broadcast = self.addresses.is_broadcast(wanted.group);
+        let wanted = Membership { group: local.ip(), interface: self.arrival };
+        let is_broadcast = !wanted.group.is_multicast();
         let hears = |socket: &Socket| {
             let overhears = socket.options.multicast_all.towards(wanted.group);
-            [0, interface].contains(&socket.options.device)
-                && (is_broadcast || overhears || socket.has_joined(wanted))
+            is_broadcast || overhears || socket.has_joined(wanted)
         };
-        self.receivers(Protocol::Udp, local, remote)
+        self.receivers(Protocol::Udp, local, remote, self.arrival)
             .filter(|&id| hears(&self.sockets[id]))
             .collect()
     }
@@ -130,18 +103,10 @@ impl Socket {
     fn has_joined(&self, membership: Membership) -> bool {
         self.groups().contains(&membership)
     }
-
-    /// Whether it sends to `group` by `lo`. `asked` is the interface that one datagram names, or zero.
-    pub(super) fn casts_by_loopback(&self, group: IpAddr, asked: u32) -> bool {
-        let preferred = self.options.multicast_interface.towards(group).into();
-        let choices =
-            [asked, self.options.device, if group.is_multicast() { preferred } else { 0 }];
-        choices.into_iter().find(|&index| index != 0) == Some(LOOPBACK_INDEX)
-    }
 }
 
 /// A multicast with no hops to go, or of IPv6's interface-local scope (RFC 4291, 2.7).
-fn stays_on_the_node(header: &IpHeader) -> bool {
+pub(super) fn stays_on_the_node(header: &IpHeader) -> bool {
     let is_interface_local =
         matches!(header.destination, IpAddr::V6(group) if group.segments()[0] & 0xf <= 1);
     header.destination.is_multicast() && (header.hop_limit == 0 || is_interface_local)

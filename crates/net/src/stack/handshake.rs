@@ -8,8 +8,8 @@ use tidelock_protocol::Instant;
 
 use super::Stack;
 use super::ports::Claim;
-use super::routes::Route;
 use super::socket::{Kind, Owner, Role, Socket};
+use crate::routing::{Exit, Way};
 use crate::tcp::{Connection, STATE_CHANGE, Setup};
 use crate::wire::{IpHeader, Segment, TCP_FIXED_BYTES};
 use crate::{Error, Events, Outgoing, Protocol, SocketId};
@@ -95,12 +95,12 @@ impl Stack {
     /// bound to its device. On Linux some of its packets would go astray.
     pub fn would_cross_interfaces(&self, id: SocketId, peer: SocketAddr) -> bool {
         let socket = &self.sockets[id];
-        let ends =
-            socket.import_peer(peer).and_then(|it| self.addresses.ends(socket.local.ip(), it));
-        let (Kind::Fresh, Ok((source, remote))) = (&socket.kind, ends) else { return false };
-        let listener = || self.find_receiver(Protocol::Tcp, remote, SocketAddr::new(source, 0));
-        source.is_loopback() != remote.ip().is_loopback()
-            && self.addresses.route(remote.ip()) == Route::Loopback
+        let ends = socket.import_peer(peer).and_then(|it| self.ends(id, &Outgoing::default(), it));
+        let (Kind::Fresh, Ok((way, remote))) = (&socket.kind, ends) else { return false };
+        let source = SocketAddr::new(way.source, 0);
+        let listener = || self.find_receiver(Protocol::Tcp, remote, source, way.interface);
+        way.source.is_loopback() != remote.ip().is_loopback()
+            && way.exit == Exit::Loopback
             && [Some(id), listener()].into_iter().flatten().any(|it| self.options(it).device != 0)
     }
 
@@ -111,22 +111,19 @@ impl Stack {
         address: SocketAddr,
     ) -> Result<(), Error> {
         let socket = &self.sockets[id];
-        let (source, remote) =
-            self.addresses.ends(socket.local.ip(), socket.import_peer(address)?)?;
-        let (claim, port) = (socket.claim, socket.local.port());
-        if self.addresses.is_group(remote.ip())
-            || !socket.may_use(remote.ip())
-            || socket.shuns_gateways(&Outgoing::default())
-                && self.addresses.needs_v4_gateway(remote.ip())
-        {
+        let peer = socket.import_peer(address)?;
+        if self.routing.is_group(peer.ip()) {
             return Err(Error::NetworkUnreachable);
         }
+        let (way @ Way { source, .. }, remote) = self.ends(id, &Outgoing::default(), peer)?;
+        let (claim, port) = (socket.claim, socket.local.port());
         if claim.is_some() && !self.vacate(SocketAddr::new(source, port), remote) {
             return Err(Error::AddressNotAvailable);
         }
-        let port = if claim.is_some() { port } else { self.choose_port(source, remote)? };
-        let setup = self.setup(remote.ip());
+        let port = if claim.is_some() { port } else { self.choose_port(source, remote, way.exit)? };
+        let setup = self.setup(&way, remote.ip());
         let socket = &mut self.sockets[id];
+        socket.way = way;
         socket.kind = Kind::Stream(Connection::connect(now, &socket.options, setup));
         (socket.local, socket.connecting) = (SocketAddr::new(source, port), true);
         socket.user_events.error = None;
@@ -138,11 +135,11 @@ impl Stack {
         Ok(())
     }
 
-    fn setup(&mut self, peer: IpAddr) -> Setup {
-        let header_bytes = IpHeader::bytes_towards(peer) + TCP_FIXED_BYTES;
+    fn setup(&mut self, way: &Way, peer: IpAddr) -> Setup {
+        let advertised = Some(way.advertised_mss).filter(|&bytes| bytes != 0);
         Setup {
             initial_sequence: self.random.draw() as u32,
-            max_segment_bytes: (self.addresses.mtu(peer) - header_bytes) as u32,
+            max_segment_bytes: max_segment_bytes(way, peer).min(advertised.unwrap_or(u32::MAX)),
         }
     }
 
@@ -168,6 +165,7 @@ impl Stack {
                 _ => socket.past,
             };
             (socket.kind, socket.connecting, socket.disconnecting) = (Kind::Fresh, false, false);
+            socket.scope = 0;
             (socket.options.read_shut, socket.options.write_shut) = (false, false);
             // The next peer may be reached by another route, and so through another queue.
             (socket.awaits_link, socket.awaits_pull) = (false, false);
@@ -207,12 +205,19 @@ impl Stack {
             self.counters.tcp.listen_overflows += 1;
             return;
         }
-        let setup = self.setup(remote.ip());
+        let is_link_local = matches!(remote.ip(), IpAddr::V6(peer) if peer.is_unicast_link_local());
+        let scope = if is_link_local { self.arrival } else { 0 };
+        let mut query = self.sockets[listener].query(Some(local.ip()), remote.ip());
+        query.interface = query.interface.max(scope);
+        let Ok(way) = self.routing.way(query) else { return };
+        let setup = self.setup(&way, remote.ip());
         let Socket { family, options, bound, .. } = self.sockets[listener];
         let id = self.sockets.insert(Socket {
             kind: Kind::Stream(Connection::accept(now, &options, setup, syn)),
             owner: Owner::Handshake(listener),
             local,
+            way,
+            scope,
             bound: SocketAddr::new(bound.ip(), 0),
             ..Socket::new(family, Protocol::Tcp, options)
         });
@@ -251,4 +256,9 @@ impl Stack {
         self.listener(listener).queue.push_back(id);
         self.announce(listener, Events::READABLE);
     }
+}
+
+/// What the MTU of a `way` to `peer` leaves for TCP's options and data.
+pub(super) fn max_segment_bytes(way: &Way, peer: IpAddr) -> u32 {
+    way.mtu.saturating_sub((IpHeader::bytes_towards(peer) + TCP_FIXED_BYTES) as u32)
 }

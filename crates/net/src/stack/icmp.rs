@@ -1,4 +1,4 @@
-//! Echo, and unreachable ports and hosts, in ICMP (RFC 792) and ICMPv6 (RFC 4443).
+//! Echo and errors, in ICMP (RFC 792) and ICMPv6 (RFC 4443).
 
 use alloc::vec::Vec;
 use core::net::{IpAddr, SocketAddr};
@@ -8,10 +8,10 @@ use tidelock_protocol::Instant;
 use super::Stack;
 use super::input::reply_to;
 use super::ports::Claim;
-use crate::tcp::Connection;
+use crate::routing::{Query, Way};
 use crate::wire::icmp::version_of;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
-use crate::{Error, Events, Incoming, Origin, Protocol, QueuedError, SocketId};
+use crate::{Error, Events, Incoming, LOOPBACK_INDEX, Origin, Protocol, QueuedError, SocketId};
 
 pub fn protocol(address: IpAddr) -> u8 {
     version_of(address).protocol
@@ -24,7 +24,7 @@ impl Stack {
     pub(super) fn send_echo(
         &mut self,
         id: SocketId,
-        header: IpHeader,
+        (header, way): (IpHeader, &Way),
         message: &[u8],
     ) -> Result<(), Error> {
         let (fields, data) =
@@ -35,7 +35,7 @@ impl Stack {
         let [high, low] = self.sockets[id].local.port().to_be_bytes();
         self.emit_datagram(
             id,
-            header,
+            (header, way),
             [&[fields[0], 0, 0, 0, high, low, fields[6], fields[7]], data],
         );
         Ok(())
@@ -52,22 +52,21 @@ impl Stack {
     pub(super) fn send_raw(
         &mut self,
         id: SocketId,
-        header: IpHeader,
+        (header, way): (IpHeader, &Way),
         message: &[u8],
     ) -> Result<(), Error> {
         message.first_chunk::<4>().ok_or(Error::Invalid)?;
-        self.emit_datagram(id, header, [&[], message]);
+        self.emit_datagram(id, (header, way), [&[], message]);
         Ok(())
     }
 
     fn deliver_raw(&mut self, now: Instant, header: &IpHeader, message: &[u8]) {
         let local = SocketAddr::new(header.destination, header.protocol.into());
         let remote = SocketAddr::new(header.source, 0);
-        for id in self.receivers(Protocol::RawIcmp, local, remote).collect::<Vec<_>>() {
+        for id in self.receivers(Protocol::RawIcmp, local, remote, self.arrival).collect::<Vec<_>>()
+        {
             if self.sockets[id].remote.is_none_or(|peer| peer.ip() == header.source) {
-                let mut packet = Vec::new();
-                header.emit(&mut packet, message.len());
-                packet.extend_from_slice(message);
+                let mut packet = joined(header, message);
                 wire::fill_checksums(&mut packet);
                 let hidden = if header.source.is_ipv4() { 0 } else { header.bytes() };
                 self.deliver(now, id, header, remote, &packet[hidden..]);
@@ -77,7 +76,7 @@ impl Stack {
 
     pub(super) fn send_port_unreachable(&mut self, header: &IpHeader, datagram: &[u8]) {
         let kind = version_of(header.source).port_unreachable;
-        self.send_error(header.destination, kind, header, datagram);
+        self.send_error(Some(header.destination), (kind, 0), header, &joined(header, datagram));
     }
 
     /// Nobody has answered for the destination of `packet`, which this host has sent.
@@ -85,24 +84,33 @@ impl Stack {
         let Some((mut header, datagram)) = IpHeader::parse(packet) else { return };
         if header.fragment.take().is_none_or(|fragment| fragment.offset_bytes == 0) {
             let kind = version_of(header.source).host_unreachable;
-            self.send_error(header.source, kind, &header, datagram);
+            self.send_error(Some(header.source), (kind, 0), &header, &joined(&header, datagram));
             self.run_loopback(now);
         }
     }
 
-    fn send_error(
+    /// Tells the sender of `packet`, which has this `header`, what has become of it. Without a `source`, the route
+    /// to the sender gives one. No error answers an error, or a later fragment: RFC 1122, 3.2.2.
+    pub(super) fn send_error(
         &mut self,
-        source: IpAddr,
-        [kind, code]: [u8; 2],
+        source: Option<IpAddr>,
+        ([kind, code], mtu): ([u8; 2], u32),
         header: &IpHeader,
-        datagram: &[u8],
+        packet: &[u8],
     ) {
         let version = version_of(header.source);
-        let mut quoted = Vec::new();
-        header.emit(&mut quoted, datagram.len());
-        quoted.extend_from_slice(datagram);
+        let message = IpHeader::parse(packet).filter(|_| header.protocol == version.protocol);
+        let cause = message.and_then(|(_, message)| version.error(*message.first_chunk()?));
+        let routed = || self.routing.way(Query::to(header.source)).ok().map(|way| way.source);
+        let Some(source) = source.or_else(routed) else { return };
+        if cause.is_some() || header.fragment.is_some_and(|fragment| fragment.offset_bytes != 0) {
+            return;
+        }
+        let mut quoted = packet.to_vec();
         wire::fill_checksums(&mut quoted);
-        quoted.truncate(version.error_bytes - header.bytes() - DATAGRAM_HEADER_BYTES);
+        quoted.truncate(
+            version.error_bytes - IpHeader::bytes_towards(source) - DATAGRAM_HEADER_BYTES,
+        );
         let traffic_class = if source.is_ipv4() {
             header.traffic_class & IPTOS_TOS_MASK | IPTOS_PREC_INTERNETCONTROL
         } else {
@@ -110,7 +118,7 @@ impl Stack {
         };
         let reply =
             IpHeader { source, traffic_class, protocol: version.protocol, ..reply_to(header) };
-        self.emit(reply, [&[kind, code, 0, 0, 0, 0, 0, 0], &quoted], None);
+        self.emit(reply, [[[kind, code, 0, 0], mtu.to_be_bytes()].as_flattened(), &quoted]);
     }
 
     pub(super) fn handle_icmp(&mut self, now: Instant, header: &IpHeader, message: &[u8]) {
@@ -125,69 +133,104 @@ impl Stack {
         } else if kind == version.echo_reply {
             let local = SocketAddr::new(header.destination, u16_at(fields, 4));
             let remote = SocketAddr::new(header.source, 0);
-            if let Some(id) = self.find_receiver(Protocol::Ping, local, remote) {
+            if let Some(id) = self.find_receiver(Protocol::Ping, local, remote, self.arrival) {
                 self.deliver(now, id, header, remote, message);
             }
-        } else if [version.port_unreachable, version.host_unreachable].contains(&kind) {
-            let packet =
-                self.incoming(now, header, SocketAddr::new(header.source, 0), message.len());
-            if kind == version.port_unreachable {
-                self.handle_unreachable(packet, (Error::ConnectionRefused, kind), body);
-            } else {
-                self.handle_unreachable(packet, (Error::HostUnreachable, kind), body);
-                self.tell_connection(now, body);
-            }
+        } else if let Some(meaning) = version.error(kind) {
+            let sender = SocketAddr::new(header.source, 0);
+            let packet = self.incoming(now, header, sender, message.len());
+            let mtu = if kind == version.too_big { u16_at(fields, 6).into() } else { 0 };
+            self.handle_error(Complaint { packet, kind, meaning, mtu }, body);
         }
     }
 
     /// As by Linux's defaults, a ping to a group is answered over IPv6 and ignored over IPv4.
     fn answer_echo(&mut self, header: &IpHeader, request: &[u8]) {
         let source = match header.source {
-            _ if !self.addresses.is_group(header.destination) => header.destination,
+            _ if !self.routing.is_group(header.destination) => Ok(header.destination),
             IpAddr::V4(_) => return,
-            IpAddr::V6(asker) => self.addresses.v6_towards(asker).into(),
+            IpAddr::V6(_) => self.way_back(None, header.source).map(|way| way.source),
         };
+        let Ok(source) = source else { return };
         let reply = IpHeader { source, traffic_class: header.traffic_class, ..reply_to(header) };
-        self.emit(reply, [&version_of(source).echo_reply, &request[2..]], None);
+        self.emit(reply, [&version_of(source).echo_reply, &request[2..]]);
     }
 
-    /// The segment that is `quoted` has found no host.
-    fn tell_connection(&mut self, now: Instant, quoted: &[u8]) -> Option<()> {
-        let (header, segment) =
-            IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::TCP)?;
-        let ports = segment.get(..4)?;
-        let local = SocketAddr::new(header.source, u16_at(ports, 0));
-        let id =
-            self.find_connection(local, SocketAddr::new(header.destination, u16_at(ports, 2)))?;
-        self.drive(now, id, Connection::on_host_unreachable)
+    /// The way of an answer to the packet that is being handled.
+    pub(super) fn way_back(&self, source: Option<IpAddr>, asker: IpAddr) -> Result<Way, Error> {
+        let is_link_local = matches!(asker, IpAddr::V6(asker) if asker.is_unicast_link_local());
+        let interface = Some(self.arrival).filter(|&by| is_link_local && by != LOOPBACK_INDEX);
+        self.routing.way(Query { source, interface: interface.unwrap_or(0), ..Query::to(asker) })
     }
 
-    fn handle_unreachable(
+    /// Somebody complains of the packet that is `quoted`.
+    fn handle_error(&mut self, complaint: Complaint, quoted: &[u8]) -> Option<()> {
+        let (header, datagram) = IpHeader::parse(quoted)?;
+        let (fields, payload) = datagram.split_at_checked(DATAGRAM_HEADER_BYTES)?;
+        let ends = |local, remote| {
+            (SocketAddr::new(header.source, local), SocketAddr::new(header.destination, remote))
+        };
+        let (local, remote) = ends(u16_at(fields, 0), u16_at(fields, 2));
+        let (now, (error, _)) = (complaint.packet.arrival, complaint.meaning);
+        if error == Error::MessageTooLong && self.routing.is_own(header.source) {
+            self.routing.lower_path_mtu(now, header.destination, complaint.mtu);
+            self.follow_routing(now);
+        }
+        match header.protocol {
+            wire::TCP if error == Error::MessageTooLong => None,
+            wire::TCP => {
+                let sequence = u32::from(u16_at(fields, 4)) << 16 | u32::from(u16_at(fields, 6));
+                let id = self.find_connection(local, remote)?;
+                self.sockets[id].connection().filter(|it| it.has_in_flight(sequence))?;
+                self.drive(now, id, |connection, context| connection.on_unreachable(context, error))
+            }
+            wire::UDP => self.tell_sender(complaint, Protocol::Udp, (local, remote), payload),
+            _ if fields[..2] == version_of(header.source).echo_request => {
+                self.tell_sender(complaint, Protocol::Ping, ends(u16_at(fields, 4), 0), datagram)
+            }
+            _ => None,
+        }
+    }
+
+    fn tell_sender(
         &mut self,
-        packet: Incoming,
-        (error, [icmp_type, code]): (Error, [u8; 2]),
-        quoted: &[u8],
+        Complaint { packet, kind: [icmp_type, code], meaning: (error, is_final), mtu }: Complaint,
+        protocol: Protocol,
+        (local, remote): (SocketAddr, SocketAddr),
+        payload: &[u8],
     ) -> Option<()> {
         let offender = packet.source.ip();
-        let (header, datagram) =
-            IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::UDP)?;
-        let (fields, payload) = datagram.split_at_checked(DATAGRAM_HEADER_BYTES)?;
-        let local = SocketAddr::new(header.source, u16_at(fields, 0));
-        let remote = SocketAddr::new(header.destination, u16_at(fields, 2));
-        let id = self.find_receiver(Protocol::Udp, local, remote)?;
+        let id = self.find_receiver(protocol, local, remote, self.arrival)?;
         let socket = &mut self.sockets[id];
         let (destination, is_connected) = (socket.export(remote), socket.remote.is_some());
         let (receive_queue, options) = socket.receive_queue().ok()?;
         if !options.queue_errors.towards(offender) {
             // Without the queue, the user couldn't tell which peer is meant. A host may yet come back.
-            (is_connected && error == Error::ConnectionRefused).then_some(())?;
+            (is_connected && is_final).then_some(())?;
         } else if receive_queue.reserve(options, payload.len()) {
             let payload = payload.to_vec();
-            let origin = Origin::Icmp { offender, icmp_type, code, packet };
+            let origin = Origin::Icmp { offender, icmp_type, code, mtu, packet };
             receive_queue.errors.push_back(QueuedError { error, origin, destination, payload });
         }
         socket.user_events.error = Some(error);
         self.announce(id, Events::ERROR);
         Some(())
     }
+}
+
+/// An ICMP error.
+#[derive(Clone, Copy)]
+struct Complaint {
+    packet: Incoming,
+    kind: [u8; 2],
+    /// The error, and whether it is final.
+    meaning: (Error, bool),
+    mtu: u32,
+}
+
+fn joined(header: &IpHeader, payload: &[u8]) -> Vec<u8> {
+    let mut packet = Vec::new();
+    header.emit(&mut packet, payload.len());
+    packet.extend_from_slice(payload);
+    packet
 }

@@ -6,46 +6,58 @@ use core::net::SocketAddr;
 use tidelock_protocol::Instant;
 
 use super::Stack;
+use crate::routing::RouteKind;
 use crate::tcp::{Connection, Disposition};
 use crate::wire::{self, Flags, IpHeader, Segment};
-use crate::{DEFAULT_HOP_LIMIT, Protocol, SocketId, State};
+use crate::{DEFAULT_HOP_LIMIT, ETHERNET_INDEX, LOOPBACK_INDEX, Protocol, SocketId, State};
 
 impl Stack {
     /// Takes a packet from outside the host. Any bytes at all are safe.
     pub fn handle_packet(&mut self, now: Instant, packet: &[u8]) {
-        self.input(now, packet, false);
+        self.counters.ethernet.received.add(packet.len());
+        self.input(now, packet, Some(ETHERNET_INDEX));
         self.run_loopback(now);
     }
 
-    /// `is_looped` says that the host has sent the packet to itself.
-    pub(super) fn input(&mut self, now: Instant, packet: &[u8], is_looped: bool) {
-        let Some((header, payload)) = IpHeader::parse(packet) else { return };
-        let is_group = self.addresses.is_group(header.destination);
-        if !is_looped {
-            self.counters.ethernet.received.add(packet.len());
-        } else if !is_group || header.source.is_loopback() {
-            // A host's own copy of what it sends to a group by `eth0` passes no interface.
+    /// Takes a packet that the host has sent to itself, by a way with this `interface`.
+    pub(super) fn input_looped(&mut self, now: Instant, packet: &[u8], interface: u32) {
+        let is_copy =
+            || IpHeader::parse(packet).is_some_and(|it| self.routing.is_group(it.0.destination));
+        // A host's own copy of what it sends to a group by another interface passes none.
+        if interface == LOOPBACK_INDEX || !is_copy() {
             self.counters.loopback.sent.add(packet.len());
             self.counters.loopback.received.add(packet.len());
         }
+        self.arrival = if self.is_looping_by_lo { LOOPBACK_INDEX } else { interface };
+        self.input(now, packet, None);
+    }
+
+    /// `from_outside` is the interface that the packet has come by, unless the host has sent it to itself.
+    pub(super) fn input(&mut self, now: Instant, packet: &[u8], from_outside: Option<u32>) {
+        let Some((header, payload)) = IpHeader::parse(packet) else { return };
+        self.arrival = from_outside.unwrap_or(self.arrival);
         self.counters.towards(header.destination).received.add(packet.len());
-        if is_group && !self.admit_for_group(&header, packet.len(), is_looped) {
-            return;
+        match self.routing.kind_of(header.destination) {
+            Some(RouteKind::Local) => {}
+            Some(_) if self.admit_for_group(&header, packet.len(), from_outside) => {}
+            None if from_outside.is_some() => return self.forward(packet, header, payload),
+            _ => return,
         }
         let Some(fragment) = header.fragment else { return self.dispatch(now, &header, payload) };
         self.counters.towards(header.destination).reasm_reqds += 1;
         if let Some(whole) = self.reassembly.add(now, &header, fragment, payload) {
             self.counters.towards(header.destination).reasm_oks += 1;
-            self.dispatch(now, &IpHeader { fragment: None, ..header }, &whole);
+            self.dispatch(now, &IpHeader { fragment: None, may_fragment: false, ..header }, &whole);
         }
     }
 
     /// Counts a multicast or broadcast, and returns whether it is for this host.
-    fn admit_for_group(&mut self, header: &IpHeader, bytes: usize, is_looped: bool) -> bool {
-        let IpHeader { source, destination: group, .. } = *header;
-        self.counters.ethernet.multicasts += u64::from(group.is_multicast() && !is_looped);
+    fn admit_for_group(&mut self, header: &IpHeader, bytes: usize, by: Option<u32>) -> bool {
+        let group = header.destination;
+        self.counters.ethernet.multicasts +=
+            u64::from(group.is_multicast() && by == Some(ETHERNET_INDEX));
         match group.is_multicast() {
-            true if !self.is_member(group, source) => return false,
+            true if !self.is_member(group) => return false,
             true => self.counters.towards(group).in_mcast.add(bytes),
             false => self.counters.towards(group).in_bcast.add(bytes),
         }
@@ -63,7 +75,8 @@ impl Stack {
     }
 
     fn handle_tcp(&mut self, now: Instant, header: &IpHeader, bytes: &[u8]) {
-        let Some((segment, payload)) = Segment::parse(bytes) else { return };
+        let segment = Segment::parse(bytes).filter(|_| !self.routing.is_group(header.destination));
+        let Some((segment, payload)) = segment else { return };
         self.counters.tcp.in_segs += 1;
         let local = SocketAddr::new(header.destination, segment.destination_port);
         let remote = SocketAddr::new(header.source, segment.source_port);
@@ -74,7 +87,10 @@ impl Stack {
         }
         let verdict = match found {
             Some(id) => self.hand_to_connection(now, id, &segment, payload),
-            None => match self.find_receiver(Protocol::Tcp, local, remote).filter(|_| opens) {
+            None => match self
+                .find_receiver(Protocol::Tcp, local, remote, self.arrival)
+                .filter(|_| opens)
+            {
                 Some(listener) => return self.handle_syn(now, listener, (local, remote), &segment),
                 None => Disposition::Refuse,
             },
@@ -84,7 +100,7 @@ impl Stack {
             self.counters.tcp.out_rsts += 1;
             let mut refusal = Vec::new();
             segment.refusal(payload.len()).emit(&mut refusal);
-            self.emit(reply_to(header), [&refusal, &[]], None);
+            self.emit(reply_to(header), [&refusal, &[]]);
         }
     }
 
@@ -129,5 +145,6 @@ pub fn reply_to(header: &IpHeader) -> IpHeader {
         traffic_class: 0,
         hop_limit: DEFAULT_HOP_LIMIT,
         fragment: None,
+        may_fragment: false,
     }
 }

@@ -8,6 +8,9 @@
 
 pub mod counters;
 mod datagram;
+mod devices;
+mod ends;
+mod forward;
 mod fragments;
 mod groups;
 mod handshake;
@@ -16,33 +19,38 @@ mod input;
 mod output;
 mod ports;
 mod prefetch;
-mod routes;
 mod socket;
 mod status;
 mod stream;
 
 use alloc::collections::VecDeque;
-use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use core::net::{Ipv4Addr, Ipv6Addr};
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::deadlines::Deadlines;
 use tidelock_protocol::random::Random;
 
 use self::counters::Counters;
+pub use self::devices::DeviceNews;
+use self::devices::Tunnels;
 pub(crate) use self::fragments::Reassembly;
 pub(crate) use self::output::Detained;
 use self::output::Output;
 use self::ports::Tables;
-use self::routes::Addresses;
-pub use self::routes::{LOOPBACK_MTU, has_link_scope};
 use self::socket::{Kind, Owner, Socket, Sockets};
 pub(crate) use self::stream::OpenConnection;
 use crate::collections::{Pool, SpareChunks};
+use crate::routing::{Attachment, Routing};
 use crate::tcp::{Connection, STATE_CHANGE};
 use crate::{Error, Events, Family, Options, Protocol, Shutdown, SocketId};
 
 pub struct Stack {
-    addresses: Addresses,
+    routing: Routing,
+    tunnels: Tunnels,
+    /// The tables have changed, or a tunnel has a new packet.
+    has_device_news: bool,
+    /// The interface by which the packet came that is being handled.
+    arrival: u32,
     random: Random,
     sockets: Sockets,
     tables: Tables,
@@ -67,14 +75,15 @@ impl Stack {
 
     /// `random` chooses ports and initial sequence numbers.
     pub fn new(v4: Ipv4Addr, v6: Ipv6Addr, random: Random) -> Self {
+        Self::attached(Attachment::new(v4, v6), random)
+    }
+
+    pub fn attached(attachment: Attachment, random: Random) -> Self {
         Self {
-            addresses: Addresses {
-                v4,
-                v6,
-                secondary: None,
-                resolver: None,
-                subnet_broadcast: None,
-            },
+            routing: Routing::new(attachment),
+            tunnels: Tunnels::default(),
+            has_device_news: false,
+            arrival: 0,
             random,
             sockets: Sockets::default(),
             tables: Tables::default(),
@@ -89,29 +98,6 @@ impl Stack {
         }
     }
 
-    /// Makes `address` the broadcast address of the link's subnet.
-    pub fn with_broadcast(mut self, address: Option<Ipv4Addr>) -> Self {
-        self.addresses.subnet_broadcast = address;
-        self
-    }
-
-    /// Gives the link's interface a second address, which only a socket that asks for it sends from.
-    pub fn with_secondary(mut self, address: Option<Ipv4Addr>) -> Self {
-        self.addresses.secondary = address;
-        self
-    }
-
-    /// Lets packets for `address` leave the stack, and cross no link.
-    pub fn with_resolver(mut self, address: Ipv4Addr) -> Self {
-        self.addresses.resolver = Some(address);
-        self
-    }
-
-    /// Replaces the primary addresses of a stack that has no sockets.
-    pub(crate) fn readdress(&mut self, v4: Ipv4Addr, v6: Ipv6Addr, broadcast: Option<Ipv4Addr>) {
-        self.addresses = Addresses { v4, v6, subnet_broadcast: broadcast, ..self.addresses };
-    }
-
     /// Has the buffers take their memory from `spares`, which other stacks on the same heap use too.
     pub fn share_chunks(&mut self, spares: Option<&'static SpareChunks>) {
         self.pool.shared = spares;
@@ -122,28 +108,17 @@ impl Stack {
         self.pool.free_own_spares();
     }
 
-    pub fn is_resolver(&self, address: core::net::IpAddr) -> bool {
-        self.addresses.is_resolver(address)
-    }
-
-    pub(crate) fn is_own(&self, address: IpAddr) -> bool {
-        self.addresses.is_own(address)
-    }
-
+    /// The addresses that the network has given the host, whatever its programs have done with them.
     pub fn addresses(&self) -> (Ipv4Addr, Ipv6Addr) {
-        (self.addresses.v4, self.addresses.v6)
-    }
-
-    /// Whether `address` is that of a multicast group, or a broadcast address of one of the interfaces.
-    pub fn is_group(&self, address: IpAddr) -> bool {
-        self.addresses.is_group(address)
+        let Attachment { v4, v6, .. } = *self.routing.attachment();
+        (v4, v6)
     }
 
     /// Drops every socket and packet, and sends nothing to any peer. All ids become invalid.
     pub fn crash(&mut self) {
-        let (addresses, pool) = (self.addresses, core::mem::take(&mut self.pool));
+        let pool = core::mem::take(&mut self.pool);
         *self =
-            Self { addresses, pool, ..Self::new(addresses.v4, addresses.v6, self.random.clone()) };
+            Self { pool, ..Self::attached(self.routing.attachment().clone(), self.random.clone()) };
     }
 
     pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
@@ -258,14 +233,17 @@ impl Stack {
     /// link has gained room.
     #[inline]
     pub fn is_quiet(&self) -> bool {
-        self.announced.is_empty() && !self.output.has_news
+        self.announced.is_empty() && !self.output.has_news && !self.has_device_news
     }
 
     pub fn next_deadline(&self) -> Instant {
-        self.timers.first().map_or(Instant::NEVER, |(at, _)| at)
+        self.timers.first().map_or(Instant::NEVER, |(at, _)| at).min(self.routing.next_expiry())
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        if self.routing.next_expiry() <= now {
+            self.reconfigure(now, |routing| routing.expire(now));
+        }
         while let Some((_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.prefetch_socket(id);
             self.drive_or_reset(now, id, Connection::handle_timeout);

@@ -9,7 +9,7 @@
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use core::net::{IpAddr, SocketAddr};
+use core::net::IpAddr;
 
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::{Instant, prefetch};
@@ -17,9 +17,9 @@ use tidelock_protocol::{Instant, prefetch};
 use super::Stack;
 use super::counters::Counters;
 use super::datagram::footprint;
-use super::routes::Route;
 use super::socket::Socket;
 use crate::collections::PacketQueue;
+use crate::routing::{Exit, RouteKind, Way};
 use crate::tcp::{Connection, Transmission};
 use crate::wire::{self, Flags, Fragment, IpHeader, Segment};
 use crate::{Room, SocketId};
@@ -61,23 +61,27 @@ pub struct Output {
     turns: VecDeque<Turn>,
     /// Who can be made to wait for the latest packet.
     latest_sender: Option<Detained>,
-    datagrams: PacketQueue<Charge>,
+    /// The [`Way::neighbour`] of the latest packet. Queued packets are labelled with theirs.
+    latest_neighbour: Option<IpAddr>,
+    datagrams: PacketQueue<(Charge, Option<IpAddr>)>,
     /// The charges in `datagrams` whose sockets have been closed.
     pub orphaned_bytes: u64,
     /// Packets and connections that need no turn.
-    prompt_packets: PacketQueue<()>,
+    prompt_packets: PacketQueue<Option<IpAddr>>,
     prompt_streams: VecDeque<SocketId>,
     /// `prompt_packets` has used up its share of the link, and has not been empty since.
     is_backed_up: bool,
     resolver_packets: PacketQueue<()>,
     /// Those that found their queue full, until they have been recorded.
     dropped: PacketQueue<()>,
-    loopback_packets: PacketQueue<()>,
+    /// Each with its way's interface.
+    loopback_packets: PacketQueue<u32>,
+    /// Connections whose segments don't leave the host: they loop back, enter a tunnel, or have no route.
     loopback_streams: VecDeque<SocketId>,
     /// For each peer, so that reassembly there sees an identification again as late as can be.
     fragmented: BTreeMap<IpAddr, u32>,
     pub serials: u64,
-    built: Vec<u8>,
+    pub built: Vec<u8>,
     looping: Vec<u8>,
 }
 
@@ -115,12 +119,17 @@ impl Stack {
             if room == Room::None && self.defer_to_turn(id) {
                 continue;
             }
-            if self.pull_without_turn(now, id, false, packet) {
+            if self.pull_without_turn(now, id, false, packet).is_some() {
                 return true;
             }
         }
         self.output.has_news = false;
         false
+    }
+
+    /// The neighbour that the latest packet is for, unless the network is to find its destination.
+    pub(crate) fn latest_neighbour(&self) -> Option<IpAddr> {
+        self.output.latest_neighbour
     }
 
     /// Makes the sender of the latest packet wait until it is [let go](Self::let_go). Returns `None` if the
@@ -160,10 +169,8 @@ impl Stack {
 
     /// Has a connection's control segment wait for a turn, if it is for the link.
     fn defer_to_turn(&mut self, id: SocketId) -> bool {
-        let is_by_link = |remote: SocketAddr| self.addresses.route(remote.ip()) == Route::Link;
         let socket = self.sockets.get_mut(id);
-        let Some(socket) = socket.filter(|it| it.awaits_pull && it.remote.is_some_and(is_by_link))
-        else {
+        let Some(socket) = socket.filter(|it| it.awaits_pull && it.way.exit == Exit::Link) else {
             return false;
         };
         socket.awaits_pull = false;
@@ -178,11 +185,16 @@ impl Stack {
         while !(self.output.loopback_packets.is_empty() && self.output.loopback_streams.is_empty())
         {
             let mut packet = core::mem::take(&mut self.output.looping);
-            if self.output.loopback_packets.pop_into(&mut packet).is_some()
-                || (self.output.loopback_streams.pop_front())
-                    .is_some_and(|id| self.pull_without_turn(now, id, true, &mut packet))
+            if let Some(interface) = self.output.loopback_packets.pop_into(&mut packet) {
+                self.input_looped(now, &packet, interface);
+            } else if let Some(id) = self.output.loopback_streams.pop_front()
+                && let Some(way) = self.pull_without_turn(now, id, true, &mut packet)
             {
-                self.input(now, &packet, true);
+                match way {
+                    (Exit::Loopback, interface) => self.input_looped(now, &packet, interface),
+                    (Exit::Tunnel, interface) => self.send_by_tunnel(interface, &packet),
+                    _ => {}
+                }
             }
             self.output.looping = packet;
         }
@@ -191,31 +203,32 @@ impl Stack {
     /// Queues a connection for whatever it has to send.
     pub(super) fn schedule(&mut self, id: SocketId) {
         let socket = &mut self.sockets[id];
-        let (Some(connection), Some(remote)) = (socket.connection(), socket.remote) else { return };
+        let Some(connection) = socket.connection() else { return };
         let has_control = connection.has_control();
         let has_data = !socket.awaits_link && connection.has_data(&socket.options);
         if !has_control && !has_data {
             return;
         }
-        let route = self.addresses.route(remote.ip());
-        self.output.has_news |= route != Route::Loopback;
-        if has_data && route == Route::Link {
+        let exit = socket.way.exit;
+        self.output.has_news |= leaves_stack(exit);
+        if has_data && exit == Exit::Link {
             socket.awaits_link = true;
             self.output.turns.push_back(Turn::Stream(id));
         }
-        if (has_control || route != Route::Link)
-            && !core::mem::replace(&mut socket.awaits_pull, true)
+        if (has_control || exit != Exit::Link) && !core::mem::replace(&mut socket.awaits_pull, true)
         {
-            match route {
-                Route::Loopback => self.output.loopback_streams.push_back(id),
-                Route::Resolver | Route::Link => self.output.prompt_streams.push_back(id),
+            match leaves_stack(exit) {
+                true => self.output.prompt_streams.push_back(id),
+                false => self.output.loopback_streams.push_back(id),
             }
         }
     }
 
     fn take_turn(&mut self, now: Instant, turn: Turn, packet: &mut Vec<u8>) -> bool {
         let Turn::Stream(id) = turn else {
-            let charge = self.output.datagrams.pop_into(packet).expect("a turn has a datagram");
+            let label = self.output.datagrams.pop_into(packet).expect("a turn has a datagram");
+            let charge;
+            (charge, self.output.latest_neighbour) = label;
             if !self.output.datagrams.is_empty() {
                 self.output.turns.push_back(Turn::Datagrams);
             }
@@ -232,28 +245,24 @@ impl Stack {
         self.finish_pull(now, id, transmission, packet)
     }
 
+    /// Returns the exit and the interface of the segment, if there is one.
     fn pull_without_turn(
         &mut self,
         now: Instant,
         id: SocketId,
         looping: bool,
         packet: &mut Vec<u8>,
-    ) -> bool {
-        let Some(socket) = self.sockets.get_mut(id).filter(|socket| socket.awaits_pull) else {
-            return false;
-        };
-        let route = socket.remote.map(|remote| self.addresses.route(remote.ip()));
-        if looping != (route == Some(Route::Loopback)) {
-            // The entry is from an earlier socket with this id.
-            return false;
+    ) -> Option<(Exit, u32)> {
+        let socket = self.sockets.get_mut(id).filter(|socket| socket.awaits_pull)?;
+        let Way { exit, interface, .. } = socket.way;
+        if looping == leaves_stack(exit) {
+            // The entry is from an earlier socket with this id, or from an earlier way.
+            return None;
         }
         socket.awaits_pull = false;
-        let poll = match route {
-            Some(Route::Link) => Connection::poll_control,
-            _ => Connection::poll_any,
-        };
+        let poll = if exit == Exit::Link { Connection::poll_control } else { Connection::poll_any };
         let transmission = socket.lend(now, &mut self.pool, poll).flatten();
-        self.finish_pull(now, id, transmission, packet)
+        self.finish_pull(now, id, transmission, packet).then_some((exit, interface))
     }
 
     fn finish_pull(
@@ -265,6 +274,7 @@ impl Stack {
     ) -> bool {
         let Some(transmission) = transmission else { return false };
         build(&self.sockets[id], transmission, packet, &mut self.counters);
+        self.output.latest_neighbour = self.sockets[id].way.neighbour;
         self.update(now, id);
         true
     }
@@ -273,67 +283,89 @@ impl Stack {
     pub(super) fn emit_segment(&mut self, id: SocketId, segment: Segment) {
         let socket = &self.sockets[id];
         let transmission = Transmission { segment, payload: 0..0, is_retransmission: false };
-        let destination = build(socket, transmission, &mut self.output.built, &mut self.counters);
-        self.output.queue_built(self.addresses.route(destination), None);
+        build(socket, transmission, &mut self.output.built, &mut self.counters);
+        self.queue_built(&{ socket.way }, None);
+    }
+
+    /// Sends the stack's own answer to the packet that it is handling: `parts`, joined.
+    pub(super) fn emit(&mut self, header: IpHeader, parts: [&[u8]; 2]) {
+        if let Ok(way) = self.way_back(Some(header.source), header.destination) {
+            self.emit_by(&way, way.mtu as usize, header, parts, None);
+        }
     }
 
     /// Sends `parts`, joined, in fragments if need be. Given a `charge`, it waits for its turns.
-    pub(super) fn emit(&mut self, header: IpHeader, parts: [&[u8]; 2], charge: Option<Charge>) {
-        let route = self.addresses.route(header.destination);
-        self.emit_by(route, route.mtu(header.destination), header, parts, charge);
-    }
-
-    /// Sends on a packet that a NAT has translated, in fragments if need be.
-    pub(crate) fn forward(&mut self, header: IpHeader, payload: &[u8]) {
-        self.emit(header, [payload, &[]], None);
-    }
-
     pub(super) fn emit_by(
         &mut self,
-        route: Route,
+        way: &Way,
         mtu: usize,
         header: IpHeader,
         parts: [&[u8]; 2],
         charge: Option<Charge>,
     ) {
         self.output.build(mtu, &header, parts);
-        self.count_request(&header);
-        let built = &mut self.output.built;
-        let counters = self.counters.towards(header.destination);
-        if built.len() <= mtu {
-            counters.sent.add(built.len());
-            return self.output.queue_built(route, charge);
+        self.count_request(&header, way.kind);
+        if self.output.built.len() <= mtu {
+            self.counters.towards(header.destination).sent.add(self.output.built.len());
+            self.queue_built(way, charge);
+        } else {
+            self.queue_in_fragments(way, mtu, header, charge);
         }
-        counters.frag_oks += 1;
-        let payload = built.split_off(header.bytes());
-        // A random start, as in Linux, keeps a rebooted host from repeating its last numbers.
-        let count = self.output.fragmented.entry(header.destination);
-        let count = count.or_insert_with(|| self.random.draw() as u32);
-        *count = count.wrapping_add(1);
-        let first = Fragment { identification: *count, offset_bytes: 0, more: true };
-        let piece_bytes = (mtu - IpHeader { fragment: Some(first), ..header }.bytes()) & !7;
+    }
+
+    /// Cuts up the packet that has been built with this `header`. It may be a fragment itself.
+    pub(super) fn queue_in_fragments(
+        &mut self,
+        way: &Way,
+        mtu: usize,
+        header: IpHeader,
+        charge: Option<Charge>,
+    ) {
+        self.counters.towards(header.destination).frag_oks += 1;
+        let payload = self.output.built.split_off(header.bytes());
+        let whole = header.fragment.unwrap_or_else(|| {
+            // A random start, as in Linux, keeps a rebooted host from repeating its last numbers.
+            let count = self.output.fragmented.entry(header.destination);
+            let count = count.or_insert_with(|| self.random.draw() as u32);
+            *count = count.wrapping_add(1);
+            Fragment { identification: *count, offset_bytes: 0, more: false }
+        });
+        let header_bytes = IpHeader { fragment: Some(whole), ..header }.bytes();
+        let piece_bytes = (mtu.saturating_sub(header_bytes) & !7).max(8);
         for (index, piece) in payload.chunks(piece_bytes).enumerate() {
             let offset = index * piece_bytes;
-            let more = offset + piece.len() < payload.len();
-            let fragment = Some(Fragment { offset_bytes: offset as u16, more, ..first });
+            let is_last = offset + piece.len() == payload.len();
+            let offset_bytes = whole.offset_bytes.wrapping_add(offset as u16);
+            let fragment = Some(Fragment { offset_bytes, more: whole.more || !is_last, ..whole });
             IpHeader { fragment, ..header }.emit(&mut self.output.built, piece.len());
             self.output.built.extend_from_slice(piece);
+            let counters = self.counters.towards(header.destination);
             counters.frag_creates += 1;
             counters.sent.add(self.output.built.len());
             let share =
-                |charge: Charge| Charge { bytes: if more { 0 } else { charge.bytes }, ..charge };
-            self.output.queue_built(route, charge.map(share));
+                |charge: Charge| Charge { bytes: if is_last { charge.bytes } else { 0 }, ..charge };
+            self.queue_built(way, charge.map(share));
         }
     }
 
-    /// Gives the host's own sockets a whole copy of what it sends to a group by the link.
-    pub(super) fn loop_back(&mut self, header: &IpHeader, parts: [&[u8]; 2]) {
+    /// Gives the host's own sockets a whole copy of what it sends to a group by this `way`.
+    pub(super) fn loop_back(&mut self, way: &Way, header: &IpHeader, parts: [&[u8]; 2]) {
         self.output.build(usize::MAX, header, parts);
-        self.output.queue_built(Route::Loopback, None);
+        self.queue_built(&Way { exit: Exit::Loopback, ..*way }, None);
+    }
+
+    pub(super) fn queue_built(&mut self, way: &Way, charge: Option<Charge>) {
+        if way.exit == Exit::Tunnel {
+            let packet = core::mem::take(&mut self.output.built);
+            self.send_by_tunnel(way.interface, &packet);
+            self.output.built = packet;
+        } else {
+            self.output.queue_built(way, charge);
+        }
     }
 
     /// Counts the datagram that has just been built.
-    fn count_request(&mut self, header: &IpHeader) {
+    fn count_request(&mut self, header: &IpHeader, kind: RouteKind) {
         let (built, counters) = (&self.output.built, self.counters.towards(header.destination));
         counters.out_requests += 1;
         match header.protocol {
@@ -341,16 +373,16 @@ impl Stack {
             wire::ICMP | wire::ICMPV6 => counters.icmp_out.add(header, &built[header.bytes()..]),
             _ => {}
         }
-        match header.destination {
-            to if to.is_multicast() => counters.out_mcast.add(built.len()),
-            to if self.addresses.is_broadcast(to) => counters.out_bcast.add(built.len()),
+        match kind {
+            RouteKind::Multicast => counters.out_mcast.add(built.len()),
+            RouteKind::Broadcast => counters.out_bcast.add(built.len()),
             _ => {}
         }
     }
 }
 
 impl Output {
-    fn build(&mut self, mtu: usize, header: &IpHeader, parts: [&[u8]; 2]) {
+    pub(super) fn build(&mut self, mtu: usize, header: &IpHeader, parts: [&[u8]; 2]) {
         header.emit(&mut self.built, parts[0].len() + parts[1].len());
         parts.iter().for_each(|part| self.built.extend_from_slice(part));
         // A program can see ICMP's checksum, and a capture can't fill in that of a fragment.
@@ -371,10 +403,11 @@ impl Output {
     }
 
     fn pop_prompt(&mut self, room: Room, packet: &mut Vec<u8>) -> bool {
-        let has_packet = room != Room::None && self.prompt_packets.pop_into(packet).is_some();
+        let label = if room == Room::None { None } else { self.prompt_packets.pop_into(packet) };
+        self.latest_neighbour = label.flatten();
         self.is_backed_up =
             (self.is_backed_up || room == Room::None) && !self.prompt_packets.is_empty();
-        has_packet
+        label.is_some()
     }
 
     /// Whether closed sockets have left so many datagrams that the next one is dropped.
@@ -382,33 +415,38 @@ impl Output {
         self.orphaned_bytes >= MAX_ORPHANED_BYTES
     }
 
-    fn queue_built(&mut self, route: Route, charge: Option<Charge>) {
-        self.has_news |= route != Route::Loopback;
-        match (route, charge) {
-            (Route::Loopback, _) => self.loopback_packets.push((), &[&self.built]),
-            (Route::Resolver, _) => self.resolver_packets.push((), &[&self.built]),
+    fn queue_built(&mut self, way: &Way, charge: Option<Charge>) {
+        self.has_news |= leaves_stack(way.exit);
+        match (way.exit, charge) {
+            (Exit::Tunnel | Exit::Nowhere, _) => {}
+            (Exit::Loopback, _) => self.loopback_packets.push(way.interface, &[&self.built]),
+            (Exit::Resolver, _) => self.resolver_packets.push((), &[&self.built]),
             (_, None) if self.is_backed_up && self.prompt_packets.len() >= MAX_QUEUED_PACKETS => {
                 self.dropped.push((), &[&self.built]);
             }
-            (_, None) => self.prompt_packets.push((), &[&self.built]),
+            (_, None) => self.prompt_packets.push(way.neighbour, &[&self.built]),
             (_, Some(_)) if self.is_full_of_orphans() => self.dropped.push((), &[&self.built]),
             (_, Some(charge)) => {
                 if self.datagrams.is_empty() {
                     self.turns.push_back(Turn::Datagrams);
                 }
-                self.datagrams.push(charge, &[&self.built]);
+                self.datagrams.push((charge, way.neighbour), &[&self.built]);
             }
         }
     }
 }
 
-/// Returns where the packet is going.
+/// Whether [`Stack::poll_transmit`] gives such packets.
+fn leaves_stack(exit: Exit) -> bool {
+    matches!(exit, Exit::Link | Exit::Resolver)
+}
+
 fn build(
     socket: &Socket,
     transmission: Transmission,
     packet: &mut Vec<u8>,
     counters: &mut Counters,
-) -> IpAddr {
+) {
     let Transmission { mut segment, payload, is_retransmission } = transmission;
     let (connection, remote) = socket.connection().zip(socket.remote).expect("it made the segment");
     (segment.source_port, segment.destination_port) = (socket.local.port(), remote.port());
@@ -429,5 +467,4 @@ fn build(
     let counters = counters.towards(remote.ip());
     counters.out_requests += 1;
     counters.sent.add(packet.len());
-    remote.ip()
 }

@@ -2,15 +2,15 @@
 
 use alloc::collections::BTreeSet;
 use core::cell::Cell;
-use core::net::{IpAddr, Ipv4Addr, SocketAddr};
+use core::net::{IpAddr, SocketAddr};
 use core::ops::RangeInclusive;
 
 use hashbrown::HashTable;
 use tidelock_protocol::{Instant, prefetch};
 
 use super::Stack;
-use super::routes::Route;
 use super::socket::{Kind, Owner, Socket};
+use crate::routing::Exit;
 use crate::tcp::Connection;
 use crate::{Error, Family, Protocol, SocketId};
 
@@ -72,8 +72,7 @@ impl Stack {
             return Err(Error::Invalid);
         }
         if !(ip.is_unspecified()
-            || self.addresses.is_group(ip)
-            || self.addresses.is_own(ip)
+            || self.routing.kind_of(ip).is_some()
             || socket.options.free_bind
             || socket.options.transparent)
         {
@@ -133,12 +132,17 @@ impl Stack {
     }
 
     /// A port from which `source` has no connection to `remote`.
-    pub(super) fn choose_port(&mut self, source: IpAddr, remote: SocketAddr) -> Result<u16, Error> {
+    pub(super) fn choose_port(
+        &mut self,
+        source: IpAddr,
+        remote: SocketAddr,
+        exit: Exit,
+    ) -> Result<u16, Error> {
         for port in self.ephemeral_ports() {
             let local = SocketAddr::new(source, port);
             let is_bound = self.tables.holders(Protocol::Tcp, port, Claim::Bound).next().is_some();
             // No old segment can be under way on loopback: Linux's default `tcp_tw_reuse`.
-            let may_reuse = self.addresses.route(remote.ip()) == Route::Loopback;
+            let may_reuse = exit == Exit::Loopback;
             let is_old = |old| self.sockets[old].connection().is_some_and(Connection::is_over);
             if !is_bound
                 && local != remote
@@ -264,14 +268,14 @@ impl Stack {
         }
     }
 
-    /// Every listener or datagram socket that would take a packet with these ends.
+    /// Every listener or datagram socket that would take a packet with these ends, which has come `by` that interface.
     pub(super) fn receivers(
         &self,
         protocol: Protocol,
         local: SocketAddr,
         remote: SocketAddr,
+        by: u32,
     ) -> impl Iterator<Item = SocketId> + Clone {
-        let by = if self.is_looping_by_lo { Ipv4Addr::LOCALHOST.into() } else { local.ip() };
         self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
             let socket = &self.sockets[id];
             let is_peer = matches!(protocol, Protocol::Ping | Protocol::RawIcmp)
@@ -287,6 +291,7 @@ impl Stack {
         protocol: Protocol,
         local: SocketAddr,
         remote: SocketAddr,
+        by: u32,
     ) -> Option<SocketId> {
         let rank = |&id: &SocketId| {
             let socket = &self.sockets[id];
@@ -298,7 +303,7 @@ impl Stack {
                 socket.options.on_incoming_cpu,
             )
         };
-        let receivers = self.receivers(protocol, local, remote);
+        let receivers = self.receivers(protocol, local, remote, by);
         let best = receivers.clone().max_by_key(|id| (rank(id), self.sockets[*id].bind_order))?;
         if !self.sockets[best].options.reuse_port {
             return Some(best);

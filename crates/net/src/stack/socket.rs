@@ -11,9 +11,10 @@ use tidelock_protocol::prefetch::PrefetchBudget;
 use super::datagram::ReceiveQueue;
 use super::handshake::Listener;
 use super::ports::Claim;
+use crate::routing::{Query, Way};
 use crate::tcp::{Connection, UserEvents};
 use crate::wire::IpHeader;
-use crate::{ETHERNET_INDEX, Error, Family, LOOPBACK_INDEX, Options, Outgoing, Protocol, SocketId};
+use crate::{Error, Family, Options, Outgoing, Protocol, SocketId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Owner {
@@ -51,6 +52,10 @@ pub struct Socket {
     /// What the user asked `bind` for. The rest of `local` is given up on disconnecting.
     pub bound: SocketAddr,
     pub claim: Option<Claim>,
+    /// How a connection's segments leave. It is renewed whenever the tables change.
+    pub way: Way,
+    /// The interface of an accepted connection's link-local peer, or zero.
+    pub scope: u32,
     /// Higher for a socket that began to receive on its port later.
     pub bind_order: u32,
     /// How many sockets the stack had made before it.
@@ -89,6 +94,8 @@ impl Socket {
             remote: None,
             bound: anywhere,
             claim: None,
+            way: Way::NOWHERE,
+            scope: 0,
             bind_order: 0,
             ordinal: 0,
             options,
@@ -118,11 +125,15 @@ impl Socket {
         }
     }
 
-    /// Whether `SO_BINDTODEVICE` lets it use the interface that `address` is on, or is behind.
-    pub fn may_use(&self, address: IpAddr) -> bool {
-        let interface = if address.is_loopback() { LOOPBACK_INDEX } else { ETHERNET_INDEX };
-        let is_on_both = address.is_multicast() || address == Ipv4Addr::BROADCAST;
-        [0, interface].contains(&self.options.device) || is_on_both
+    /// Whether `SO_BINDTODEVICE` lets it use the interface with this index.
+    pub fn may_use(&self, interface: u32) -> bool {
+        [0, interface].contains(&self.options.device)
+    }
+
+    pub fn query(&self, source: Option<IpAddr>, destination: IpAddr) -> Query {
+        let Options { device, mark, .. } = self.options;
+        let interface = if device == 0 { self.scope } else { device };
+        Query { source, interface, mark, ..Query::to(destination) }
     }
 
     /// Whether it may use no gateway. If an interface is named, Linux takes any address to be on its link.
@@ -182,6 +193,7 @@ impl Socket {
             traffic_class: self.options.traffic_class.towards(destination),
             hop_limit: hop_limit.towards(destination),
             fragment: None,
+            may_fragment: self.options.routers_may_fragment && destination.is_ipv4(),
         }
     }
 }

@@ -5,10 +5,10 @@ use core::net::SocketAddr;
 use tidelock_protocol::{Instant, Span};
 
 use super::Stack;
-use super::routes::Route;
 use super::socket::{Kind, Owner};
+use crate::routing::{Exit, Way};
 use crate::tcp::{Connection, DEFAULT_MSS};
-use crate::{Error, Events, Listing, Queues, SocketId, State, TcpInfo};
+use crate::{Error, Events, Listing, Outgoing, Queues, SocketId, State, TcpInfo};
 
 impl Stack {
     /// As Linux's `poll`. A socket that is seen not to be writable announces when it is.
@@ -51,14 +51,28 @@ impl Stack {
 
     /// `IP_MTU`.
     pub fn path_mtu(&self, id: SocketId) -> Result<u32, Error> {
-        let peer = self.sockets[id].remote.ok_or(Error::NotConnected)?;
-        Ok(self.addresses.mtu(peer.ip()) as u32)
+        Ok(self.way_to_peer(id).ok_or(Error::NotConnected)?.mtu)
     }
 
     /// Whether the socket's peer is on this host.
     pub fn is_looped_back(&self, id: SocketId) -> bool {
-        let route = self.sockets[id].remote.map(|peer| self.addresses.route(peer.ip()));
-        matches!(route, Some(Route::Loopback))
+        self.way_to_peer(id).is_some_and(|way| way.exit == Exit::Loopback)
+    }
+
+    /// The index of the interface on which the socket's link-local addresses are, or zero.
+    pub fn scope(&self, id: SocketId) -> u32 {
+        let socket = &self.sockets[id];
+        let named = Some(socket.options.device).filter(|&index| index != 0);
+        let of_peer = || self.way_to_peer(id).map(|way| way.interface);
+        named.or_else(of_peer).or_else(|| self.routing.owner_of(socket.local.ip())).unwrap_or(0)
+    }
+
+    fn way_to_peer(&self, id: SocketId) -> Option<Way> {
+        let (socket, peer) = (&self.sockets[id], self.sockets[id].remote?);
+        match socket.kind {
+            Kind::Stream(_) => Some(socket.way),
+            _ => self.ends(id, &Outgoing::default(), peer).ok().map(|(way, _)| way),
+        }
     }
 
     /// The user has asked how much a connection has queued, and may count on the rest of its buffer.

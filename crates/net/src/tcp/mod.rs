@@ -158,6 +158,20 @@ impl Connection {
         self.recovery.congestion.switch_to(options.congestion_control);
     }
 
+    /// The path now takes segments of this size. What was sent in longer ones is sent again at once, and is
+    /// no sign of congestion: RFC 1191, 6.4.
+    pub fn follow_path(&mut self, max_segment_bytes: u32) {
+        let mss = payload_bytes(max_segment_bytes).min(self.advmss);
+        self.sender.follow_path(mss);
+        self.recovery.scoreboard.cut_to(mss);
+    }
+
+    /// Whether a segment with this sequence number is one that the peer has yet to acknowledge.
+    pub fn has_in_flight(&self, sequence: u32) -> bool {
+        let first = self.sender.snd_una - u64::from(self.is_opening());
+        (first..=self.sender.snd_nxt).contains(&position(first, sequence))
+    }
+
     pub fn state(&self) -> State {
         self.state
     }

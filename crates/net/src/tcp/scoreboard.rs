@@ -253,6 +253,22 @@ impl Scoreboard {
         }
     }
 
+    /// Cuts the segments that are longer than `mss` into pieces, which count as lost.
+    pub fn cut_to(&mut self, mss: u32) {
+        for whole in core::mem::take(&mut self.segments) {
+            if whole.length <= mss || whole.state == SegmentState::Sacked {
+                self.segments.push_back(whole);
+                continue;
+            }
+            for start in whole.range().step_by(mss as usize) {
+                let end = whole.end.min(start + u64::from(mss));
+                let (length, state) = ((end - start) as u32, SegmentState::Lost);
+                self.segments.push_back(Sent { end, length, state, ..whole });
+                self.lost.insert(end);
+            }
+        }
+    }
+
     /// Takes back a judgment that proved wrong.
     pub fn unmark_lost(&mut self) {
         for end in core::mem::take(&mut self.lost) {

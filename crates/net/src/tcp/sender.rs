@@ -38,6 +38,8 @@ pub struct Sender {
     pub window_scale: u8,
     max_snd_wnd: u32,
     path_mss: u32,
+    /// What `path_mss` would be on a path with no MTU.
+    agreed_mss: u32,
     /// The end of the last segment that wasn't full, for Nagle's rule.
     pub snd_sml: u64,
     /// One past the urgent byte.
@@ -73,6 +75,7 @@ impl Sender {
             window_scale: 0,
             max_snd_wnd: 0,
             path_mss: mss,
+            agreed_mss: u32::MAX,
             snd_sml: first,
             snd_up: first,
             pushed_seq: first,
@@ -87,8 +90,13 @@ impl Sender {
         }
     }
 
+    /// The path now takes segments with `mss` bytes of data.
+    pub fn follow_path(&mut self, mss: u32) {
+        self.path_mss = mss.min(self.agreed_mss);
+    }
+
     pub fn learn_from_syn(&mut self, mss: u32, window: u16, scale: Option<u8>) {
-        self.path_mss = self.path_mss.min(mss);
+        (self.path_mss, self.agreed_mss) = (self.path_mss.min(mss), mss);
         // A SYN's own window is never scaled.
         self.open_window(self.first, window);
         self.window_scale = scale.unwrap_or(0).min(MAX_WINDOW_SCALE);

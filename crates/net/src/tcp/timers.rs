@@ -243,10 +243,10 @@ impl Connection {
     }
 
     /// This ends a `connect`, and is otherwise only a hint: RFC 1122, 4.2.3.9.
-    pub fn on_host_unreachable(&mut self, context: &mut TcpContext) {
+    pub fn on_unreachable(&mut self, context: &mut TcpContext, error: Error) {
         match self.state {
-            State::SynSent => self.fail(context, Error::HostUnreachable),
-            _ => self.timers.soft_error = Error::HostUnreachable,
+            State::SynSent => self.fail(context, error),
+            _ => self.timers.soft_error = error,
         }
     }
 

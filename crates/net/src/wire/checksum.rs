@@ -1,15 +1,16 @@
 //! The Internet checksum (RFC 1071). No link corrupts a bit, so it is checked only where packets
-//! can be mixed up: after reassembly.
+//! can be mixed up or made up: after reassembly, and at a tunnel.
 
 use core::net::IpAddr;
 
+use super::ip::extent;
 use super::{ICMP, ICMPV6, IpHeader, TCP, UDP, put, u16_at};
 
 /// Fills in the checksums of a packet. A fragment's transport checksum covers bytes that aren't
 /// here, so it stays as it is.
 pub fn fill_checksums(packet: &mut [u8]) {
     let Some((header, payload)) = IpHeader::parse(packet) else { return };
-    let start = header.bytes();
+    let (start, _) = extent(&header, packet);
     let field = checksum_field(&header, payload).filter(|_| header.fragment.is_none());
     if let Some((offset, prefix)) = field {
         let (before, after) = (&payload[..offset], &payload[offset + 2..]);
@@ -23,6 +24,16 @@ pub fn fill_checksums(packet: &mut [u8]) {
     if header.source.is_ipv4() {
         put(packet, 10, finish(sum(&packet[..10]) + sum(&packet[12..start])).to_be_bytes());
     }
+}
+
+/// The header of a packet that is whole and has the right checksums, and the packet without any padding.
+pub fn verified(packet: &[u8]) -> Option<(IpHeader, &[u8])> {
+    let (header, payload) = IpHeader::parse(packet)?;
+    let (start, length) = extent(&header, packet);
+    let has_sound_header =
+        header.source.is_ipv6() || packet[0] & 0xf >= 5 && finish(sum(&packet[..start])) == 0;
+    let is_sound = header.fragment.is_some() || has_valid_checksum(&header, payload);
+    (has_sound_header && is_sound).then_some((header, packet.get(..length)?))
 }
 
 /// Whether the whole `payload` of a packet has the checksum that it claims.
@@ -56,9 +67,12 @@ fn address_sum(address: IpAddr) -> u64 {
     }
 }
 
+/// Wider words give the same sum once it is folded: RFC 1071, 2 (C).
 fn sum(bytes: &[u8]) -> u64 {
-    let word = |pair: &[u8]| u16::from_be_bytes([pair[0], pair.get(1).copied().unwrap_or(0)]);
-    bytes.chunks(2).map(|pair| u64::from(word(pair))).sum()
+    let ((words, rest), mut last) = (bytes.as_chunks::<4>(), [0; 4]);
+    last[..rest.len()].copy_from_slice(rest);
+    let word = |word: &[u8; 4]| u64::from(u32::from_be_bytes(*word));
+    words.iter().map(word).sum::<u64>() + word(&last)
 }
 
 fn finish(mut sum: u64) -> u16 {

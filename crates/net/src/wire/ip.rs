@@ -22,6 +22,8 @@ pub struct IpHeader {
     pub traffic_class: u8,
     pub hop_limit: u8,
     pub fragment: Option<Fragment>,
+    /// Whether a router may cut it into fragments: it is of IPv4, and lacks the bit that forbids that.
+    pub may_fragment: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,7 @@ impl IpHeader {
                 offset_bytes: place << 3,
                 more: place & V4_MORE_FRAGMENTS != 0,
             }),
+            may_fragment: u16_at(fixed, 6) & V4_DONT_FRAGMENT == 0,
         };
         let start = (usize::from(fixed[0] & 0xf) * 4).max(V4_BYTES);
         Some((header, packet.get(start..usize::from(u16_at(fixed, 2)).min(packet.len()))?))
@@ -72,6 +75,7 @@ impl IpHeader {
             traffic_class: (u16_at(fixed, 0) >> 4) as u8,
             hop_limit: fixed[7],
             fragment: None,
+            may_fragment: false,
         };
         if header.protocol != V6_FRAGMENT {
             return Some((header, payload));
@@ -111,7 +115,9 @@ impl IpHeader {
 
     fn v4_fields(&self, payload_bytes: usize) -> [u8; V4_BYTES] {
         // A packet that can't be fragmented needs no identification: RFC 6864.
-        let (identification, place) = self.fragment.map_or((0, V4_DONT_FRAGMENT), |fragment| {
+        // Nor does one that can, since our routers choose their own.
+        let whole = if self.may_fragment { 0 } else { V4_DONT_FRAGMENT };
+        let (identification, place) = self.fragment.map_or((0, whole), |fragment| {
             let more = if fragment.more { V4_MORE_FRAGMENTS } else { 0 };
             (fragment.identification as u16, fragment.offset_bytes >> 3 | more)
         });
@@ -138,6 +144,21 @@ impl IpHeader {
             packet.extend((fragment.offset_bytes | u16::from(fragment.more)).to_be_bytes());
             packet.extend(fragment.identification.to_be_bytes());
         }
+    }
+}
+
+/// Changes a packet whose header can be parsed. IPv4's header checksum stays as it is.
+pub fn set_hop_limit(packet: &mut [u8], hop_limit: u8) {
+    packet[if packet[0] >> 4 == 4 { 8 } else { 7 }] = hop_limit;
+}
+
+/// Where the payload begins in a packet that has this `header`, and how long the packet says that it is.
+pub(super) fn extent(header: &IpHeader, packet: &[u8]) -> (usize, usize) {
+    match header.source {
+        IpAddr::V4(_) => {
+            ((usize::from(packet[0] & 0xf) * 4).max(V4_BYTES), u16_at(packet, 2).into())
+        }
+        IpAddr::V6(_) => (header.bytes(), V6_BYTES + usize::from(u16_at(packet, 4))),
     }
 }
 

@@ -3,12 +3,14 @@
 mod checksum;
 pub(crate) mod icmp;
 mod ip;
+mod offload;
 mod tcp;
 
 pub use tidelock_protocol::packet::{ICMP, ICMPV6, TCP, UDP};
 
-pub use self::checksum::{fill_checksums, has_valid_checksum};
-pub use self::ip::{Fragment, IpHeader};
+pub use self::checksum::{fill_checksums, has_valid_checksum, verified};
+pub use self::ip::{Fragment, IpHeader, set_hop_limit};
+pub use self::offload::segments;
 pub use self::tcp::{
     Flags, MAX_SACK_BLOCKS, Segment, TCP_FIXED_BYTES, TCP_HEADER_BYTES, Timestamps,
 };

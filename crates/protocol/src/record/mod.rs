@@ -452,6 +452,15 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         lines: &'a [u8],
     },
+    /// A program has read a packet that the host has sent by a tunnel, or has written one for the host to receive.
+    /// The packet has `length` bytes, and begins with `headers`.
+    Tunnelled {
+        device: &'a str,
+        is_sent: bool,
+        length: u32,
+        #[serde(serialize_with = "in_bulk")]
+        headers: &'a [u8],
+    },
 }
 
 /// Begins each line of a history of operations.

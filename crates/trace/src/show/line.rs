@@ -303,6 +303,9 @@ impl fmt::Display for NoticeText<'_> {
                 write!(f, "outcome of order {order}: {outcome:?}")
             }
             Notice::Pod(state) => write!(f, "state of the pod: {state:?}"),
+            Notice::Claim { address, is_held } => {
+                write!(f, "the sender {} {address}", if is_held { "has" } else { "has given up" })
+            }
             Notice::Moved { address } => {
                 write!(f, "the sender has moved to {}", std::net::Ipv4Addr::from_bits(address))
             }

@@ -3,7 +3,7 @@
 use core::net::{IpAddr, SocketAddr};
 
 use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC};
-use tidelock_net::{ETHERNET_INDEX, Family, has_link_scope};
+use tidelock_net::{Family, has_link_scope};
 use zerocopy::network_endian::U16;
 
 use crate::prelude::*;
@@ -30,6 +30,11 @@ struct SockAddrIn6 {
 }
 
 pub fn encode(address: SocketAddr) -> Address {
+    encode_on(address, || tidelock_net::ETHERNET_INDEX)
+}
+
+/// `interface` gives the index that goes with an address that has the scope of a link.
+pub fn encode_on(address: SocketAddr, interface: impl FnOnce() -> u32) -> Address {
     let port = address.port().into();
     match address.ip() {
         IpAddr::V4(ip) => {
@@ -40,8 +45,7 @@ pub fn encode(address: SocketAddr) -> Address {
         IpAddr::V6(ip) => {
             let v6 = SockAddrIn6 { family: AF_INET6 as u16, port, flow: 0, address: ip.octets() };
             let mut bytes = Address::from_slice(v6.as_bytes());
-            // Only one interface has addresses with the scope of a link.
-            let scope = if has_link_scope(ip) { ETHERNET_INDEX } else { 0 };
+            let scope = if has_link_scope(ip) { interface() } else { 0 };
             bytes.extend_from_slice(scope.as_bytes());
             bytes
         }

@@ -11,7 +11,7 @@ use super::{Inet, address};
 use crate::prelude::*;
 use crate::socket::Address;
 use crate::socket::control::{self, ControlMessage, ControlWriter};
-use crate::socket::interfaces::{self, ETHERNET_INDEX, LOOPBACK_INDEX};
+use crate::socket::interfaces;
 use crate::socket::options::{Settings, UDP_SEGMENT, timestamps};
 
 /// `in_pktinfo`.
@@ -45,7 +45,12 @@ struct SockExtendedErr {
 }
 
 /// As on Linux, messages for the other version of IP are ignored.
-pub fn apply(control: &[u8], is_v6: bool, outgoing: &mut net::Outgoing) -> Result<()> {
+pub fn apply(
+    kernel: &Kernel,
+    control: &[u8],
+    is_v6: bool,
+    outgoing: &mut net::Outgoing,
+) -> Result<()> {
     for message in control::parse(control) {
         let message = message?;
         match (message.level, message.kind) {
@@ -55,12 +60,15 @@ pub fn apply(control: &[u8], is_v6: bool, outgoing: &mut net::Outgoing) -> Resul
                 let (info, _) =
                     PacketInfoV6::read_from_prefix(message.data).map_err(|_| Errno::EINVAL)?;
                 let source = Ipv6Addr::from(info.address).to_canonical();
-                choose_source(outgoing, source, info.interface)?;
+                choose_source(outgoing, source, info.interface);
             }
             (SOL_IPV6, _) if is_v6 => apply_v6(&message, outgoing)?,
             (SOL_IP, _) if !is_v6 => apply_v4(&message, outgoing)?,
             _ => check_socket_level(&message)?,
         }
+    }
+    if outgoing.interface != 0 {
+        interfaces::with_index(kernel, outgoing.interface).ok_or(Errno::ENODEV)?;
     }
     Ok(())
 }
@@ -70,7 +78,7 @@ fn apply_v4(message: &ControlMessage, outgoing: &mut net::Outgoing) -> Result<()
     match message.kind {
         IP_PKTINFO => {
             let info: PacketInfoV4 = message.value()?;
-            choose_source(outgoing, info.local.into(), info.interface)?;
+            choose_source(outgoing, info.local.into(), info.interface);
         }
         IP_TOS => outgoing.traffic_class = Some(message.value().or_else(|_| byte())?),
         IP_TTL if byte()? != 0 => outgoing.hop_limit = Some(byte()?),
@@ -105,15 +113,11 @@ fn apply_v6(message: &ControlMessage, outgoing: &mut net::Outgoing) -> Result<()
     Ok(())
 }
 
-fn choose_source(outgoing: &mut net::Outgoing, source: IpAddr, interface: u32) -> Result<()> {
-    if interface > ETHERNET_INDEX {
-        return Err(Errno::ENODEV.into());
-    }
+fn choose_source(outgoing: &mut net::Outgoing, source: IpAddr, interface: u32) {
     if interface != 0 {
         outgoing.interface = interface;
     }
     outgoing.source = Some(source).filter(|source| !source.is_unspecified());
-    Ok(())
 }
 
 pub fn check_socket_level(message: &ControlMessage) -> Result<()> {
@@ -143,14 +147,11 @@ pub(super) fn describe(
         control.put(SOL_SOCKET, SO_RXQ_OVFL, &datagram.dropped_before);
     }
     let reply_source = match datagram.destination {
-        IpAddr::V4(own) if interfaces::owning(kernel, own.into()).is_some() => Some(own),
-        _ => interfaces::with_index(kernel, interface_of(datagram)).map(|interface| interface.v4),
+        _ if !settings.is_on(SOL_IP, IP_PKTINFO) => None,
+        own if interfaces::routing(kernel).is_own(own) => Some(own),
+        _ => interfaces::first_v4(kernel, datagram.interface),
     };
     describe_headers(kernel, inet, settings, (datagram, reply_source), control);
-}
-
-fn interface_of(datagram: &net::Incoming) -> u32 {
-    if datagram.loopback { LOOPBACK_INDEX } else { ETHERNET_INDEX }
 }
 
 /// `reply_source` is `ipi_spec_dst`, which Linux doesn't work out for an error.
@@ -158,7 +159,7 @@ fn describe_headers(
     kernel: &Kernel,
     inet: &Inet,
     settings: &Settings,
-    (datagram, reply_source): (&net::Incoming, Option<Ipv4Addr>),
+    (datagram, reply_source): (&net::Incoming, Option<IpAddr>),
     control: &mut ControlWriter,
 ) {
     let mut put = |level, option, kind, data: &[u8]| {
@@ -166,15 +167,16 @@ fn describe_headers(
             control.put(level, kind, data);
         }
     };
-    let interface = interface_of(datagram);
+    let interface = datagram.interface;
     let info = PacketInfoV6 { address: mapped(datagram.destination).octets(), interface };
     put(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, info.as_bytes());
 
     let hop_limit = i32::from(datagram.hop_limit);
     let port = kernel.network.stack.local_address(inet.id).port();
-    let original = address::encode(SocketAddr::new(datagram.destination, port));
+    let original = address::encode_on(SocketAddr::new(datagram.destination, port), || interface);
     if let IpAddr::V4(destination) = datagram.destination {
-        let local = reply_source.unwrap_or(Ipv4Addr::UNSPECIFIED);
+        let local =
+            if let Some(IpAddr::V4(own)) = reply_source { own } else { Ipv4Addr::UNSPECIFIED };
         let info =
             PacketInfoV4 { interface, local: local.octets(), destination: destination.octets() };
         put(SOL_IP, IP_PKTINFO, IP_PKTINFO, info.as_bytes());
@@ -197,7 +199,7 @@ pub fn describe_connection(
     level: u32,
 ) -> Vec<u8> {
     let local = kernel.network.stack.local_address(id).ip().to_canonical();
-    let interface = interfaces::owning(kernel, local).map_or(0, |interface| interface.index);
+    let interface = interfaces::routing(kernel).owner_of(local).unwrap_or(0);
     let mut control = ControlWriter { room: usize::MAX, ..ControlWriter::default() };
     match (level, local) {
         (SOL_IP, IpAddr::V4(local)) if settings.is_on(level, IP_PKTINFO) => {
@@ -245,11 +247,12 @@ fn put_extended_error(family: Family, error: &net::QueuedError, control: &mut Co
     let mut extended = SockExtendedErr { errno: error.error as u32, ..SockExtendedErr::default() };
     match error.origin {
         Origin::Local { mtu } => (extended.origin, extended.info) = (SO_EE_ORIGIN_LOCAL, mtu),
-        Origin::Icmp { offender: ip, icmp_type, code, .. } => {
+        Origin::Icmp { offender: ip, icmp_type, code, mtu, packet } => {
+            extended.info = mtu;
             extended.origin = if ip.is_ipv4() { SO_EE_ORIGIN_ICMP } else { SO_EE_ORIGIN_ICMP6 };
             (extended.icmp_type, extended.icmp_code) = (icmp_type, code);
             let ip = if family == Family::V6 { mapped(ip).into() } else { ip };
-            offender = address::encode(SocketAddr::new(ip, 0));
+            offender = address::encode_on(SocketAddr::new(ip, 0), || packet.interface);
         }
     }
     control.put(level, kind, [extended.as_bytes(), &offender].concat().as_slice());

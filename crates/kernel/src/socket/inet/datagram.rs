@@ -6,7 +6,7 @@ use tidelock_net::{self as net, Family, Fault, Protocol};
 use super::{Inet, address, ancillary, policy};
 use crate::network::Network;
 use crate::prelude::*;
-use crate::socket::interfaces::ETHERNET_INDEX;
+use crate::socket::interfaces;
 use crate::socket::message::family_of;
 use crate::socket::options::{Settings, UDP_CORK, UDP_SEGMENT, timestamps};
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket};
@@ -48,16 +48,16 @@ pub fn send(
         interface: address::scope_of(message.destination).unwrap_or(0),
         ..Default::default()
     };
-    if outgoing.interface > ETHERNET_INDEX {
+    if outgoing.interface != 0 && interfaces::with_index(kernel, outgoing.interface).is_none() {
         return Err(Errno::ENETUNREACH.into());
     }
     if !message.control.is_empty() {
         let is_v6 = peer(kernel).is_some_and(|peer| peer.ip().to_canonical().is_ipv6());
-        ancillary::apply(message.control, is_v6, &mut outgoing)?;
+        ancillary::apply(kernel, message.control, is_v6, &mut outgoing)?;
     }
     timestamps::check_sending(kernel, &settings, message.control, || peer(kernel))?;
     let length = message.buffer.remaining();
-    check_interface(&kernel.network, inet, &settings, &outgoing)?;
+    choose_interface(&kernel.network, inet, &settings, &mut outgoing)?;
     // Segmentation needs checksums.
     if outgoing.segment_bytes != 0
         && length > outgoing.segment_bytes.into()
@@ -95,12 +95,12 @@ pub fn send(
     }
 }
 
-/// Stops at a datagram that would not go where Linux sends it.
-fn check_interface(
+/// Applies `IP_UNICAST_IF`. Stops at a datagram that Linux would send between `lo` and another interface.
+fn choose_interface(
     network: &Network,
     inet: &Inet,
     settings: &Settings,
-    outgoing: &net::Outgoing,
+    outgoing: &mut net::Outgoing,
 ) -> Result<()> {
     let preferred = settings.get(SOL_IP, IP_UNICAST_IF).or(settings.get(SOL_IPV6, IPV6_UNICAST_IF));
     let asked = match outgoing.interface {
@@ -108,9 +108,11 @@ fn check_interface(
         index => index,
     };
     // If there is no way at all, the sending itself reports that.
-    if asked != 0 && network.stack.only_interface(inet.id, outgoing).is_some_and(|it| it != asked) {
+    let only = if asked == 0 { None } else { network.stack.only_interface(inet.id, outgoing) };
+    if only.is_some_and(|only| only != asked && [only, asked].contains(&net::LOOPBACK_INDEX)) {
         return Err(Error::unsupported("sendmsg:other_interface", Errno::ENETUNREACH));
     }
+    outgoing.interface = only.map_or(outgoing.interface, |_| asked);
     Ok(())
 }
 
@@ -137,7 +139,9 @@ pub fn receive(
     if kernel.plan.is_pod {
         policy::note_datagram(kernel, inet.id, datagram.source);
     }
-    message.source = address::encode(kernel.network.as_asked(inet.id, datagram.source));
+    message.source = address::encode_on(kernel.network.as_asked(inet.id, datagram.source), || {
+        datagram.interface
+    });
     ancillary::describe(kernel, inet, &socket.settings.borrow(), &datagram, &mut message.control);
     Ok(reported)
 }

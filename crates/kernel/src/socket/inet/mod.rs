@@ -8,14 +8,15 @@ mod datagram;
 pub(super) mod policy;
 pub(super) mod stream;
 
-use core::net::SocketAddr;
+use core::net::{IpAddr, SocketAddr};
 
 use linux_raw_sys::net::{AF_UNSPEC, SO_ZEROCOPY, SOL_SOCKET};
-use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
+use tidelock_net::routing::Query;
+use tidelock_net::{self as net, Family, LOOPBACK_INDEX, Protocol, Queues, SocketId, State};
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::{HostFault, ipv4_for};
 
-use super::interfaces::{ETHERNET_INDEX, LOOPBACK_INDEX};
+use super::interfaces;
 use super::message::family_of;
 use super::{Address, Endpoint, Incoming, MessageFlags, Outgoing, Shutdown, Socket};
 use crate::file::owner;
@@ -66,6 +67,11 @@ fn poll_events(events: net::Events) -> Events {
     events
 }
 
+/// Whether there is such an interface, other than `lo`.
+fn is_on_a_link(kernel: &Kernel, index: u32) -> bool {
+    interfaces::with_index(kernel, index).is_some_and(|interface| !interface.is_loopback())
+}
+
 fn errno_of(error: net::Error) -> Errno {
     Errno::new(error as i32)
 }
@@ -92,14 +98,23 @@ impl Inet {
     /// names, or else the one that the socket is bound to, or else zero.
     fn scope(&self, kernel: &Kernel, address: &[u8]) -> Option<u32> {
         let (named, stack) = (address::scope_of(address)?, &kernel.network.stack);
-        let bound =
-            || address::scope_of(&address::encode(stack.local_address(self.id))).unwrap_or(0);
+        let bound = || address::scope_of(&self.name(kernel)).unwrap_or(0);
         Some(
             [named, stack.options(self.id).device]
                 .into_iter()
                 .find(|&it| it != 0)
                 .unwrap_or_else(bound),
         )
+    }
+
+    /// Whether an address with the scope of a link may be bound on this interface.
+    fn may_bind_on(&self, kernel: &Kernel, interface: u32, address: IpAddr) -> bool {
+        let options = kernel.network.stack.options(self.id);
+        let mut own = interfaces::routing(kernel).addresses_on(interface);
+        address.is_multicast()
+            || options.free_bind
+            || options.transparent
+            || own.any(|own| own.local == address)
     }
 
     fn bind_to_scope(&self, kernel: &mut Kernel, scope: Option<u32>) {
@@ -118,8 +133,11 @@ impl Inet {
         error: net::Error,
     ) -> Error {
         let (options, to) = (kernel.network.stack.options(self.id), peer.ip().to_canonical());
-        let is_bound = matches!(options.device, LOOPBACK_INDEX | ETHERNET_INDEX)
-            || !self.is_stream() && kernel.network.stack.is_group(to);
+        let is_bound = options.device == LOOPBACK_INDEX
+            || !self.is_stream()
+                && interfaces::routing(kernel).is_group(to)
+                && interfaces::routing(kernel).way(Query::to(to)).is_ok()
+            || options.device != 0 && interfaces::routing(kernel).is_own(to);
         let feature = match error {
             net::Error::NetworkUnreachable | net::Error::Invalid if options.transparent => {
                 "IP_TRANSPARENT"
@@ -172,8 +190,12 @@ impl Endpoint for Inet {
         let local = address::decode_local(self.family, address)?;
         match self.scope(kernel, address) {
             Some(0) => Err(Errno::EINVAL.into()),
-            Some(LOOPBACK_INDEX) if !local.ip().is_multicast() => Err(Errno::EADDRNOTAVAIL.into()),
-            Some(index) if index > ETHERNET_INDEX => Err(Errno::ENODEV.into()),
+            Some(index) if interfaces::with_index(kernel, index).is_none() => {
+                Err(Errno::ENODEV.into())
+            }
+            Some(index) if !self.may_bind_on(kernel, index, local.ip()) => {
+                Err(Errno::EADDRNOTAVAIL.into())
+            }
             scope => {
                 let bound = kernel.network.stack.bind(self.id, local);
                 if bound == Err(net::Error::AddressNotAvailable)
@@ -200,8 +222,9 @@ impl Endpoint for Inet {
         _: bool,
     ) -> Result<(Box<dyn Endpoint>, Channel, Address)> {
         let (id, peer) = kernel.network.stack.accept(self.id)?;
+        let peer = address::encode_on(peer, || kernel.network.stack.scope(id));
         let channel = kernel.waits.channel();
-        Ok((Self { id, ..*self }.attach(kernel, channel), channel, address::encode(peer)))
+        Ok((Self { id, ..*self }.attach(kernel, channel), channel, peer))
     }
 
     fn connect(&self, kernel: &mut Kernel, _: &Socket, address: &[u8]) -> Result<()> {
@@ -222,7 +245,8 @@ impl Endpoint for Inet {
             && kernel.network.stack.options(self.id).multicast_interface.v6 != 0;
         match self.scope(kernel, address) {
             Some(0) if !has_default => Err(Errno::EINVAL.into()),
-            scope @ (None | Some(0 | ETHERNET_INDEX)) => {
+            Some(index @ 1..) if !is_on_a_link(kernel, index) => Err(Errno::ENETUNREACH.into()),
+            scope => {
                 self.bind_to_scope(kernel, scope);
                 if kernel.network.stack.would_cross_interfaces(self.id, peer) {
                     return Err(Error::unsupported("connect:other_interface", Errno::ENETUNREACH));
@@ -230,7 +254,6 @@ impl Endpoint for Inet {
                 let connected = kernel.network.stack.connect(kernel.now, self.id, peer);
                 connected.map_err(|error| self.stop_if_linux_sends(kernel, "connect", peer, error))
             }
-            Some(_) => Err(Errno::ENETUNREACH.into()),
         }
     }
 
@@ -258,12 +281,16 @@ impl Endpoint for Inet {
     }
 
     fn name(&self, kernel: &Kernel) -> Address {
-        address::encode(kernel.network.stack.local_address(self.id))
+        address::encode_on(kernel.network.stack.local_address(self.id), || {
+            kernel.network.stack.scope(self.id)
+        })
     }
 
     fn peer_name(&self, kernel: &Kernel) -> Result<Address> {
         let peer = kernel.network.stack.peer_address(self.id)?;
-        Ok(address::encode(kernel.network.as_asked(self.id, peer)))
+        Ok(address::encode_on(kernel.network.as_asked(self.id, peer), || {
+            kernel.network.stack.scope(self.id)
+        }))
     }
 
     fn send(&self, kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<usize> {

@@ -1,5 +1,5 @@
-//! Netlink sockets. A request is answered within the call that sends it, and nothing is ever
-//! broadcast, because a host's interfaces and routes never change.
+//! Netlink sockets. A request is answered within the call that sends it, and the changes that it makes are
+//! announced before that answer.
 
 mod audit;
 mod route;
@@ -14,14 +14,15 @@ use linux_raw_sys::net::{
 };
 use linux_raw_sys::netlink::{
     NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK, NETLINK_NO_ENOBUFS, NETLINK_PKTINFO,
-    NETLINK_ROUTE, NETLINK_SOCK_DIAG,
+    NETLINK_ROUTE, NETLINK_SOCK_DIAG, NLM_F_ECHO,
 };
-use tidelock_net::{DATAGRAM_BUFFER_BYTES, Queues};
+use tidelock_net::routing::{Change, Entry};
+use tidelock_net::{DATAGRAM_BUFFER_BYTES, ETHERNET_INDEX, Queues};
 
 use super::message::family_of;
 use super::{Address, Endpoint, Incoming, MessageFlags, Outgoing, Socket, Sockets};
 use crate::prelude::*;
-use wire::Request;
+pub(super) use wire::Request;
 
 /// `sockaddr_nl`. The kernel's own is all zero.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
@@ -60,7 +61,8 @@ pub struct State {
     protocol: u32,
     port: Cell<u32>,
     groups: Cell<Option<u64>>,
-    replies: RefCell<VecDeque<Vec<u8>>>,
+    /// Each with the number of the group that it was sent to, or zero.
+    replies: RefCell<VecDeque<(u32, Vec<u8>)>>,
     /// An answer has been dropped because the socket was full, and nobody has been told yet.
     has_overrun: Cell<bool>,
 }
@@ -96,7 +98,53 @@ pub fn listing(sockets: &Sockets) -> String {
 
 impl State {
     fn unread_bytes(&self) -> usize {
-        self.replies.borrow().iter().map(Vec::len).sum()
+        self.replies.borrow().iter().map(|(_, reply)| reply.len()).sum()
+    }
+
+    /// Queues messages to `group` for the `socket` that this is the state of, unless it is full.
+    fn deliver(&self, kernel: &mut Kernel, socket: &Socket, group: u32, messages: Vec<Vec<u8>>) {
+        let settings = socket.settings.borrow();
+        let asked = settings.get(SOL_SOCKET, SO_RCVBUF);
+        if self.unread_bytes()
+            < asked.map_or(DATAGRAM_BUFFER_BYTES as usize, |bytes| bytes as usize)
+        {
+            self.replies.borrow_mut().extend(messages.into_iter().map(|message| (group, message)));
+        } else if !settings.is_on(SOL_NETLINK, NETLINK_NO_ENOBUFS) {
+            self.has_overrun.set(true);
+        }
+        kernel.notify(self.channel, Events::READABLE);
+    }
+}
+
+/// Tells the sockets that listen, and the hosts on the LAN, of changes to the tables. The `cause` is the request
+/// that has made them, and its port.
+pub(super) fn announce(kernel: &mut Kernel, changes: &[Change], cause: Option<(&Request, u32)>) {
+    if changes.is_empty() {
+        return;
+    }
+    let ports = &kernel.sockets.netlink_ports;
+    let listeners = Vec::from_iter(super::all(kernel).filter_map(|socket| {
+        let is_its = |state: &&Rc<State>| state.channel == socket.channel;
+        let state = ports.values().find(is_its).filter(|state| state.protocol == NETLINK_ROUTE)?;
+        Some((state.clone(), socket))
+    }));
+    for change in changes {
+        if let Entry::Address(address) = &change.entry
+            && address.interface == ETHERNET_INDEX
+        {
+            kernel.on_ethernet_address(address.local, !change.is_gone);
+        }
+        let (record, group) = route::announcement(kernel, change);
+        let is_link = matches!(change.entry, Entry::Interface(_));
+        let cause = cause.filter(|(request, _)| request.kind() == record.kind && !is_link);
+        let echoed_to = cause.filter(|(request, _)| request.has(NLM_F_ECHO)).map(|(_, port)| port);
+        for (state, socket) in &listeners {
+            let is_echo = echoed_to == Some(state.port.get());
+            if is_echo || state.groups.get().unwrap_or(0) >> (group - 1) & 1 != 0 {
+                let group = if is_echo { 0 } else { group };
+                state.deliver(kernel, socket, group, vec![record.as_announcement(cause)]);
+            }
+        }
     }
 }
 
@@ -174,24 +222,16 @@ impl Endpoint for Netlink {
         let mut bytes = vec![0; message.buffer.remaining()];
         message.buffer.take(&kernel.user, &mut bytes)?;
         let port = self.port(kernel);
-        let asked = socket.settings.borrow().get(SOL_SOCKET, SO_RCVBUF);
-        let capacity = asked.map_or(DATAGRAM_BUFFER_BYTES as usize, |bytes| bytes as usize);
         let [is_capped, is_strict] = [NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK]
             .map(|name| socket.settings.borrow().is_on(SOL_NETLINK, name));
-        for request in Request::parse_all(&bytes) {
+        for request in Request::parse_all(&bytes, self.protocol == NETLINK_ROUTE) {
             let answer = match self.protocol {
                 NETLINK_AUDIT => audit::answer(kernel.credentials(), &request),
                 NETLINK_SOCK_DIAG => sock_diag::answer(kernel, &request),
                 _ => route::answer(kernel, &request, is_strict),
             };
-            let replies = request.replies(answer, port, is_capped)?;
-            match self.unread_bytes() < capacity {
-                true => self.replies.borrow_mut().extend(replies),
-                false => self.has_overrun.set(true),
-            }
-        }
-        if socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_NO_ENOBUFS) {
-            self.has_overrun.set(false);
+            super::interfaces::pass_on_news(kernel, Some((&request, port)));
+            self.deliver(kernel, socket, 0, request.replies(answer, port, is_capped)?);
         }
         kernel.notify(self.channel, Events::READABLE);
         Ok(bytes.len())
@@ -210,10 +250,12 @@ impl Endpoint for Netlink {
             return Err(errno.into());
         }
         let mut replies = self.replies.borrow_mut();
-        let reported = message.put_datagram(&kernel.user, replies.front().ok_or(Errno::EAGAIN)?);
-        message.source = SockAddrNl::default().encode();
+        let (group, reply) = replies.front().ok_or(Errno::EAGAIN)?;
+        let reported = message.put_datagram(&kernel.user, reply);
+        let groups = group.checked_sub(1).and_then(|bit| 1_u32.checked_shl(bit)).unwrap_or(0);
+        message.source = SockAddrNl { groups, ..SockAddrNl::default() }.encode();
         if socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_PKTINFO) {
-            message.control.put(SOL_NETLINK, NETLINK_PKTINFO, &SockAddrNl::default().groups);
+            message.control.put(SOL_NETLINK, NETLINK_PKTINFO, group);
         }
         if socket.settings.borrow().is_on(SOL_SOCKET, SO_PASSCRED) {
             // The kernel's own process, user and group are all zero.

@@ -51,15 +51,16 @@ const SETTINGS: &[Setting] = &[
         .sets(|options, index| options.device = index as u32),
     number(SO_INCOMING_CPU, -1, Rule::Between(i32::MIN, i32::MAX))
         .sets(|options, cpu| options.on_incoming_cpu = cpu == 0),
+    number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark)))
+        .sets(|options, mark| options.mark = mark as u32),
     flag(SO_NO_CHECK),
     // Linux itself ignores these two.
     number(SO_DEBUG, 0, Rule::Custom(debug)),
     number(SO_BSDCOMPAT, 0, Rule::Custom(|_, _, _| Ok(0))),
     // Nor would it act on these, on a host like ours: no security module
-    // is loaded, the driver doesn't poll, and no rule or queue looks at a mark or a priority.
+    // is loaded, the driver doesn't poll, and no queue looks at a priority.
     flag(SO_PASSSEC),
     number(SO_BUSY_POLL, 0, Rule::Between(0, i32::MAX)),
-    number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark))),
     number(SO_PRIORITY, 0, Rule::Custom(priority)),
 ];
 

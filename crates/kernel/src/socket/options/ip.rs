@@ -12,7 +12,7 @@ use crate::network::Network;
 use crate::prelude::*;
 use crate::socket::Socket;
 use crate::socket::inet::{address, ancillary};
-use crate::socket::interfaces::{self, ETHERNET_INDEX};
+use crate::socket::interfaces;
 
 const HOP_LIMIT: i32 = DEFAULT_HOP_LIMIT as i32;
 const PATH_MTU_MODES: Rule = Rule::Between(IP_PMTUDISC_DONT as i32, IP_PMTUDISC_OMIT as i32);
@@ -23,8 +23,12 @@ pub static V4: Level = Level {
             .sets(|options, class| options.traffic_class.v4 = class as u8),
         number(IP_TTL, HOP_LIMIT, Rule::BetweenOrDefault(1, 255))
             .sets(|options, hops| options.hop_limit.v4 = hops as u8),
-        number(IP_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, PATH_MTU_MODES)
-            .sets(|options, mode| options.dont_fragment.v4 = forbids_fragments(mode)),
+        number(IP_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, PATH_MTU_MODES).sets(|options, mode| {
+            options.dont_fragment.v4 = forbids_fragments(mode);
+            options.ignores_path_mtu.v4 = mode >= IP_PMTUDISC_PROBE as i32;
+            options.routers_may_fragment =
+                !(IP_PMTUDISC_WANT..=IP_PMTUDISC_PROBE).contains(&(mode as u32));
+        }),
         flag(IP_RECVERR).sets(|options, on| options.queue_errors.v4 = on != 0),
         flag(IP_FREEBIND).sets(|options, on| options.free_bind = on != 0),
         number(IP_TRANSPARENT, 0, Rule::Custom(transparent))
@@ -63,7 +67,8 @@ pub static V6: Level = Level {
             .sets(|options, class| options.traffic_class.v6 = class as u8),
         number(IPV6_UNICAST_HOPS, HOP_LIMIT, Rule::BetweenOrDefault(0, 255))
             .sets(|options, hops| options.hop_limit.v6 = hops as u8),
-        number(IPV6_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, Rule::Custom(path_mtu_mode_v6)),
+        number(IPV6_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, Rule::Custom(path_mtu_mode_v6))
+            .sets(|options, mode| options.ignores_path_mtu.v6 = mode >= IP_PMTUDISC_PROBE as i32),
         number(IPV6_DONTFRAG, 0, Rule::Custom(dont_fragment_v6)),
         number(IPV6_MTU, 0, Rule::Custom(mtu_v6))
             .sets(|options, mtu| options.v6_mtu = (mtu != 0).then_some(mtu as u32)),
@@ -80,7 +85,7 @@ pub static V6: Level = Level {
         number(IPV6_MULTICAST_HOPS, 1, Rule::BetweenOrDefault(0, 255))
             .sets(|options, hops| options.multicast_hop_limit.v6 = hops as u8),
         number(IPV6_MULTICAST_IF, 0, Rule::Custom(interface_index))
-            .sets(|options, index| options.multicast_interface.v6 = index as u8),
+            .sets(|options, index| options.multicast_interface.v6 = index as u32),
         number(IPV6_MULTICAST_ALL, 1, Rule::Flag)
             .sets(|options, on| options.multicast_all.v6 = on != 0),
         flag(IPV6_RECVPATHMTU),
@@ -161,7 +166,7 @@ fn set_v4(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Resu
             let index = requested_interface(kernel, request).ok_or(Errno::EADDRNOTAVAIL)?;
             socket.settings.borrow_mut().set(SOL_IP, name, local);
             configure(kernel, socket, |options| {
-                options.multicast_interface.v4 = index as u8;
+                options.multicast_interface.v4 = index;
                 options.multicast_source = local.to_ne_bytes().into();
             });
         }
@@ -188,7 +193,7 @@ fn requested_interface(kernel: &Kernel, request: &[u8]) -> Option<u32> {
     let address = IpAddr::from(value_of::<[u8; 4]>(request).ok()?);
     match value_of::<u32>(&request[4..]).unwrap_or(0) {
         0 if address.is_unspecified() => Some(0),
-        0 => interfaces::owning(kernel, address).map(|interface| interface.index),
+        0 => interfaces::routing(kernel).owner_of(address),
         index => interfaces::with_index(kernel, index).map(|interface| interface.index),
     }
 }
@@ -291,13 +296,14 @@ fn transparent(kernel: &mut Kernel, _: &Socket, on: i32) -> Result<i32> {
     if on == 0 { Ok(0) } else { administer(kernel).map(|()| 1) }
 }
 
-fn interface_index(_: &mut Kernel, _: &Socket, index: i32) -> Result<i32> {
-    if index as u32 <= ETHERNET_INDEX { Ok(index) } else { Err(Errno::ENODEV.into()) }
+fn interface_index(kernel: &mut Kernel, _: &Socket, index: i32) -> Result<i32> {
+    let exists = index == 0 || interfaces::with_index(kernel, index as u32).is_some();
+    if exists { Ok(index) } else { Err(Errno::ENODEV.into()) }
 }
 
 /// This one index is in network byte order.
-fn unicast_interface(_: &mut Kernel, _: &Socket, index: i32) -> Result<i32> {
-    let exists = u32::from_be(index as u32) <= ETHERNET_INDEX;
+fn unicast_interface(kernel: &mut Kernel, socket: &Socket, index: i32) -> Result<i32> {
+    let exists = interface_index(kernel, socket, i32::from_be(index)).is_ok();
     if exists { Ok(index) } else { Err(Errno::EADDRNOTAVAIL.into()) }
 }
 

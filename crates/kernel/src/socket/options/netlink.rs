@@ -1,5 +1,4 @@
-//! The options of level `SOL_NETLINK`. Interfaces never change, so no group has anything to tell, and
-//! no reply has an extension.
+//! The options of level `SOL_NETLINK`. No reply has an extension.
 
 use core::cell::Cell;
 

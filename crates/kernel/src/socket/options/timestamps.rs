@@ -49,7 +49,7 @@ pub fn check_sending(
     let asked = messages.filter(|it| it.level == SOL_SOCKET && STAMPINGS.contains(&it.kind));
     let mut flags = (asked.filter_map(|message| message.value::<i32>().ok()))
         .chain(STAMPINGS.into_iter().filter_map(|name| settings.get(SOL_SOCKET, name)));
-    let is_own = |peer: SocketAddr| interfaces::owning(kernel, peer.ip().to_canonical()).is_some();
+    let is_own = |peer: SocketAddr| interfaces::routing(kernel).is_own(peer.ip().to_canonical());
     if flags.any(|it| it & SOF_TIMESTAMPING_TX_SOFTWARE != 0) && peer().is_some_and(is_own) {
         return Err(Error::unsupported("sendmsg:SOF_TIMESTAMPING_TX_SOFTWARE", Errno::EINVAL));
     }

@@ -1,0 +1,145 @@
+//! The tables that a host boots with, which follow from how the scenario attaches it to the network.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cell::Cell;
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use tidelock_protocol::Instant;
+use tidelock_protocol::packet::MTU;
+use tidelock_protocol::world::ipv6_for;
+
+use super::prefix::is_link_local;
+use super::{
+    Address, ETHERNET_INDEX, Insertion, Interface, InterfaceKind, LOOPBACK_INDEX, NextHop, Prefix,
+    Route, RouteKind, Routing,
+};
+use crate::PerFamily;
+
+/// The next hops of the default routes. They are link-local, since hosts may have every address of a /24.
+pub const GATEWAY_V4: Ipv4Addr = Ipv4Addr::new(169, 254, 0, 1);
+pub const GATEWAY_V6: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 1);
+
+#[derive(Clone)]
+pub struct Attachment {
+    pub v4: Ipv4Addr,
+    pub v6: Ipv6Addr,
+    /// The name server's address, whose packets leave the stack and cross no link. It may be a
+    /// loopback address, as in a container.
+    pub resolver: Option<Ipv4Addr>,
+    /// The next hop of IPv4's default route, which stands for the rest of the network.
+    pub gateway: Ipv4Addr,
+    /// More addresses of `eth0`, each with its IPv6 form. Only a socket that asks for one sends from it.
+    pub secondaries: Vec<Ipv4Addr>,
+    /// Whether the last address of the /24 is its broadcast address, and not a host's.
+    pub has_broadcast: bool,
+    /// Whether `eth0` has IPv6. `lo` always has.
+    pub has_ipv6: bool,
+    pub mtu: u32,
+    /// Whether the host passes on packets that aren't for itself.
+    pub is_router: bool,
+}
+
+impl Attachment {
+    pub fn new(v4: Ipv4Addr, v6: Ipv6Addr) -> Self {
+        Self {
+            v4,
+            v6,
+            resolver: None,
+            gateway: GATEWAY_V4,
+            secondaries: Vec::new(),
+            has_broadcast: false,
+            has_ipv6: true,
+            mtu: MTU as u32,
+            is_router: false,
+        }
+    }
+}
+
+impl Routing {
+    pub(crate) fn new(attachment: Attachment) -> Self {
+        let [a, b, c, d] = attachment.v4.octets();
+        let forwards = PerFamily::both(attachment.is_router);
+        let template = Interface { forwards, ..Interface::blank() };
+        let new = |index, name: &str, kind| Interface {
+            index,
+            name: name.into(),
+            kind,
+            ..template.clone()
+        };
+        let loopback =
+            Interface { mtu: 65_536, ..new(LOOPBACK_INDEX, "lo", InterfaceKind::Loopback) };
+        let ethernet = Interface {
+            mtu: attachment.mtu,
+            has_ipv6: attachment.has_ipv6,
+            // Locally administered, and as unique as the host's address.
+            hardware_address: [2, 0, a, b, c, d],
+            ..new(ETHERNET_INDEX, "eth0", InterfaceKind::Ethernet)
+        };
+        let mut routing = Self {
+            latest: Cell::new(None),
+            primary: PerFamily::both(None),
+            next_expiry: Instant::NEVER,
+            attachment,
+            routes: Vec::new(),
+            lengths: PerFamily::both(0),
+            interfaces: Vec::from([loopback, ethernet]),
+            addresses: Vec::new(),
+            rules: None,
+            path_mtus: BTreeMap::new(),
+            last_index: ETHERNET_INDEX,
+            forwards,
+            template,
+            changes: Vec::new(),
+        };
+        routing.change_interface(LOOPBACK_INDEX, |loopback| loopback.is_up = true);
+        routing.attach();
+        routing.changes = Vec::new();
+        routing.routes.shrink_to_fit();
+        routing.addresses.shrink_to_fit();
+        routing.settle();
+        routing
+    }
+
+    /// Gives `eth0` other addresses and another gateway, as a new lease does. Other interfaces stay as they are.
+    pub(crate) fn reattach(&mut self, attachment: Attachment) {
+        self.remove_addresses(|address| address.interface == ETHERNET_INDEX);
+        self.remove_routes(|route| route.hop.interface == ETHERNET_INDEX && route.is_default());
+        self.path_mtus.clear();
+        self.attachment = attachment;
+        self.attach();
+    }
+
+    /// What a guest has left in the tables may be in the way of an entry, which is then left out.
+    fn attach(&mut self) {
+        let Attachment { v4, v6, gateway, has_broadcast, .. } = self.attachment;
+        let secondaries = self.attachment.secondaries.clone();
+        self.change_interface(ETHERNET_INDEX, |ethernet| ethernet.is_up = true);
+        self.add_automatic_addresses(ETHERNET_INDEX);
+        for own in [v4].into_iter().chain(secondaries.iter().copied()) {
+            let broadcast = Some(own | Ipv4Addr::from_bits(0xff));
+            let address = Address { broadcast, ..Address::new(ETHERNET_INDEX, own.into(), 24) };
+            _ = self.add_address(address, false);
+        }
+        // Linux lists the newest IPv6 address first.
+        for own in secondaries.iter().rev().map(|&own| ipv6_for(own)).chain([v6]) {
+            _ = self.add_address(Address::new(ETHERNET_INDEX, own.into(), 64), false);
+        }
+        for gateway in [IpAddr::from(gateway), GATEWAY_V6.into()] {
+            let is_on_link = gateway == GATEWAY_V4;
+            let hop = NextHop { gateway: Some(gateway), is_on_link, ..NextHop::by(ETHERNET_INDEX) };
+            let route =
+                Route { hop, protocol: Route::BY_BOOT, ..Route::to(Prefix::around(gateway, 0)) };
+            _ = self.add_route(route, Insertion::APPEND);
+        }
+        self.routes.retain(|route| {
+            let is_ours = has_broadcast && Prefix::around(v4.into(), 24).contains(route.to.address);
+            route.kind != RouteKind::Broadcast || route.hop.interface != ETHERNET_INDEX || is_ours
+        });
+        for route in self.routes.iter_mut().filter(|route| route.hop.interface == ETHERNET_INDEX) {
+            if route.kind == RouteKind::Unicast && !is_link_local(route.to.address) {
+                route.source = Some(if route.to.address.is_ipv4() { v4.into() } else { v6.into() });
+            }
+        }
+    }
+}

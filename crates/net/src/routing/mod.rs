@@ -1,0 +1,139 @@
+//! A stack's interfaces, addresses, routes and rules: tables that guests can change as on Linux.
+//!
+//! Numbers that guests see, such as scopes and tables, are Linux's. Every change is also noted as a [`Change`], in
+//! the order in which Linux announces it. [`lookup`] says which way a packet takes.
+
+mod addresses;
+mod attachment;
+mod interfaces;
+mod lookup;
+mod prefix;
+mod routes;
+mod rules;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cell::Cell;
+use core::net::IpAddr;
+
+use tidelock_protocol::{Instant, Span};
+
+pub use self::addresses::Address;
+pub use self::attachment::{Attachment, GATEWAY_V4, GATEWAY_V6};
+pub use self::interfaces::{
+    ETHERNET_INDEX, Interface, InterfaceKind, LOOPBACK_INDEX, MIN_V6_MTU, TunnelMode,
+};
+pub use self::lookup::{Exit, Query, Way};
+pub use self::prefix::{Prefix, has_link_scope};
+pub use self::routes::{Insertion, NextHop, Route, RouteKind, table};
+pub use self::rules::{Rule, RuleAction};
+use crate::PerFamily;
+
+/// How far an address or a route reaches. A higher number is nearer.
+pub mod scope {
+    pub const UNIVERSE: u8 = 0;
+    pub const SITE: u8 = 200;
+    pub const LINK: u8 = 253;
+    pub const HOST: u8 = 254;
+    pub const NOWHERE: u8 = 255;
+}
+
+/// Linux's `mtu_expires`.
+const PATH_MTU_LIFETIME: Span = Span::from_secs(600);
+/// Linux's `min_pmtu`.
+const MIN_V4_PATH_MTU: u32 = 552;
+
+/// An entry of a table as it now is, or as it was when it went.
+#[derive(Clone)]
+pub enum Entry {
+    Interface(Interface),
+    Address(Address),
+    Route(Route),
+    Rule(Rule),
+}
+
+#[derive(Clone)]
+pub struct Change {
+    pub entry: Entry,
+    pub is_gone: bool,
+}
+
+/// What a packet needs comes first, so that it touches few cache lines.
+#[repr(C)]
+pub struct Routing {
+    /// The last answer of [`Self::way`].
+    latest: Cell<Option<(Query, Way)>>,
+    /// The attachment's addresses, while the host has them.
+    primary: PerFamily<Option<IpAddr>>,
+    /// When an address or a path's MTU next runs out.
+    next_expiry: Instant,
+    attachment: Attachment,
+    /// By [`Route::key`], and then in the order in which they are tried.
+    routes: Vec<Route>,
+    /// For each length of prefix above zero that a route has ever had, the bit below it.
+    lengths: PerFamily<u128>,
+    /// By index.
+    interfaces: Vec<Interface>,
+    /// Those of one interface and family are in Linux's order.
+    addresses: Vec<Address>,
+    /// By priority. `None` until a guest has changed them.
+    rules: Option<Vec<Rule>>,
+    /// What routers have told us, and until when we believe it.
+    path_mtus: BTreeMap<IpAddr, (u32, Instant)>,
+    last_index: u32,
+    /// `net.ipv4.ip_forward`, and `net.ipv6.conf.all.forwarding`.
+    forwards: PerFamily<bool>,
+    /// What a new interface starts with: `net.*.conf.default`.
+    template: Interface,
+    changes: Vec<Change>,
+}
+
+impl Routing {
+    pub fn attachment(&self) -> &Attachment {
+        &self.attachment
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Vec<Change> {
+        core::mem::take(&mut self.changes)
+    }
+
+    fn note(&mut self, entry: Entry, is_gone: bool) {
+        self.changes.push(Change { entry, is_gone });
+    }
+
+    /// Renews all that is derived from the tables. Every change must be followed by it.
+    pub(crate) fn settle(&mut self) {
+        self.latest.set(None);
+        let Attachment { v4, v6, .. } = self.attachment;
+        let own = |address| Some(address).filter(|&address| self.owner_of(address).is_some());
+        self.primary = PerFamily { v4: own(v4.into()), v6: own(v6.into()) };
+        let addresses = self.addresses.iter().map(|address| address.valid_until);
+        let ends = addresses.chain(self.path_mtus.values().map(|&(_, until)| until));
+        self.next_expiry = ends.min().unwrap_or(Instant::NEVER);
+    }
+
+    /// A router has said that packets for `destination` may have at most `mtu` bytes.
+    pub(crate) fn lower_path_mtu(&mut self, now: Instant, destination: IpAddr, mtu: u32) {
+        let mtu = mtu.max(if destination.is_ipv4() { MIN_V4_PATH_MTU } else { MIN_V6_MTU });
+        if self.way(Query::to(destination)).is_ok_and(|way| mtu < way.mtu) {
+            self.path_mtus.insert(destination, (mtu, now + PATH_MTU_LIFETIME));
+        }
+    }
+
+    /// The MTU that has been discovered for `destination`, and when it is forgotten.
+    pub fn path_mtu(&self, destination: IpAddr) -> Option<(u32, Instant)> {
+        self.path_mtus.get(&destination).copied()
+    }
+
+    #[inline]
+    pub(crate) fn next_expiry(&self) -> Instant {
+        self.next_expiry
+    }
+
+    pub(crate) fn expire(&mut self, now: Instant) {
+        self.path_mtus.retain(|_, (_, until)| *until > now);
+        while let Some(place) = self.addresses.iter().position(|old| old.valid_until <= now) {
+            self.remove_address_at(place);
+        }
+    }
+}

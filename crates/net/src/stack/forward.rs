@@ -1,0 +1,58 @@
+//! Passing on a packet that is for another host: RFC 1812, section 5, and RFC 8200, section 3.
+
+use core::net::IpAddr;
+
+use tidelock_protocol::packet::MTU;
+
+use super::Stack;
+use crate::routing::{Exit, Query, RouteKind, has_link_scope};
+use crate::wire::icmp::version_of;
+use crate::wire::{self, IpHeader};
+use crate::{Error, Family};
+
+impl Stack {
+    /// `packet` has come by the interface `self.arrival`, and has this `header` and `payload`.
+    #[inline(never)]
+    pub(super) fn forward(&mut self, packet: &[u8], header: IpHeader, payload: &[u8]) {
+        let IpHeader { source, destination, .. } = header;
+        let (routing, icmp) = (&self.routing, version_of(destination));
+        let is_router = match destination {
+            IpAddr::V4(_) => routing.interface(self.arrival).is_some_and(|by| by.forwards.v4),
+            IpAddr::V6(_) => routing.forwards(Family::V6),
+        };
+        let stays_on_link = |address| matches!(address, IpAddr::V6(it) if has_link_scope(it));
+        if !is_router || stays_on_link(source) || stays_on_link(destination) {
+            self.counters.towards(destination).in_addr_errors += 1;
+            return;
+        }
+        let query = Query { source: Some(source), arrival: self.arrival, ..Query::to(destination) };
+        let refusal = match routing.way(query) {
+            Err(Error::NetworkUnreachable) => icmp.network_unreachable,
+            Err(Error::HostUnreachable) if destination.is_ipv4() => icmp.host_unreachable,
+            Err(Error::HostUnreachable) => icmp.network_unreachable,
+            Err(Error::AccessDenied) => icmp.prohibited,
+            Err(_) => return,
+            Ok(way) if way.kind != RouteKind::Unicast || way.exit == Exit::Loopback => return,
+            Ok(_) if header.hop_limit <= 1 => icmp.time_exceeded,
+            Ok(way) => {
+                // No link carries a longer packet, so a NAT has made it from fragments.
+                let was_in_fragments = packet.len() > MTU && self.arrival == crate::ETHERNET_INDEX;
+                let header = IpHeader { hop_limit: header.hop_limit - 1, ..header };
+                if packet.len() <= way.mtu as usize {
+                    self.output.built.clear();
+                    self.output.built.extend_from_slice(packet);
+                    wire::set_hop_limit(&mut self.output.built, header.hop_limit);
+                    self.queue_built(&way, None);
+                } else if header.may_fragment || was_in_fragments {
+                    self.output.build(way.mtu as usize, &header, [payload, &[]]);
+                    self.queue_in_fragments(&way, way.mtu as usize, header, None);
+                } else {
+                    return self.send_error(None, (icmp.too_big, way.mtu), &header, packet);
+                }
+                self.counters.towards(destination).forwarded += 1;
+                return;
+            }
+        };
+        self.send_error(None, (refusal, 0), &header, packet);
+    }
+}

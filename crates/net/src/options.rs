@@ -82,6 +82,10 @@ pub struct Options {
     pub multicast_loop: PerFamily<bool>,
     /// `IP_MULTICAST_ALL` and `IPV6_MULTICAST_ALL`: it hears groups that other sockets joined.
     pub multicast_all: PerFamily<bool>,
+    /// `IP_HDRINCL`: what a raw socket sends begins with an IPv4 header.
+    pub includes_header: bool,
+    /// `IPV6_CHECKSUM`: where the messages of a raw socket have their checksum.
+    pub checksum_offset: Option<u16>,
     /// `TCP_CONGESTION`.
     pub congestion_control: CongestionControl,
     /// `TCP_NODELAY`.
@@ -174,6 +178,8 @@ impl Default for Options {
             multicast_hop_limit: PerFamily::both(1),
             multicast_loop: PerFamily::both(true),
             multicast_all: PerFamily::both(true),
+            includes_header: false,
+            checksum_offset: None,
             congestion_control: CongestionControl::default(),
             no_delay: false,
             cork: false,

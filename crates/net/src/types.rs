@@ -45,8 +45,9 @@ pub enum Protocol {
     Sctp,
     /// ICMP echo through a datagram socket. The port is the echo's identifier.
     Ping,
-    /// Sends any ICMP message and receives all, those of IPv4 behind their IP header.
-    RawIcmp,
+    /// Sends any message of one protocol and receives all, those of IPv4 behind their IP header. The port is
+    /// the protocol's number, as on Linux.
+    Raw,
 }
 
 impl Protocol {

@@ -60,6 +60,9 @@ enum View {
         /// Only between these ends, each HOST, HOST:PORT or :PORT; one end is enough
         #[arg(long, value_name = "END,END")]
         connection: Option<String>,
+        /// List the packets inside the hosts' TUN devices of this name instead
+        #[arg(long, value_name = "NAME", conflicts_with = "connection")]
+        device: Option<String>,
         /// Print a JSON object on each line
         #[arg(long, conflicts_with = "pcap")]
         json: bool,
@@ -183,7 +186,11 @@ impl Trace {
                 }
                 write_to(None, |out| show::syscalls(&run, &filter, signature, style(json), out))
             }
-            View::Packets { part, connection, json, pcap } => {
+            View::Packets { part, device: Some(device), json, pcap, .. } => {
+                let ((run, filter), style) = (part.open()?, pcap.is_none().then(|| style(json)));
+                write_to(pcap.as_deref(), |out| show::tunnelled(&run, &filter, &device, style, out))
+            }
+            View::Packets { part, connection, json, pcap, .. } => {
                 let (run, mut filter) = part.open()?;
                 filter.connection =
                     connection.map(|it| Connection::parse(&run, &it)).transpose()?;

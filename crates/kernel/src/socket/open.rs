@@ -75,8 +75,10 @@ fn open_inet(
         (SOCK_STREAM, 0 | TCP) => (Protocol::Tcp, TCP),
         (SOCK_DGRAM, 0 | UDP) => (Protocol::Udp, UDP),
         (SOCK_DGRAM, number) if number == icmp => (Protocol::Ping, icmp),
-        (SOCK_RAW, number) if number == icmp && kernel.credentials().can(CAP_NET_RAW) => {
-            (Protocol::RawIcmp, icmp)
+        (SOCK_RAW, number @ 1..255)
+            if ![TCP, UDP].contains(&number) && kernel.credentials().can(CAP_NET_RAW) =>
+        {
+            (Protocol::Raw, number)
         }
         // As with `net.mptcp.enabled = 0`. Programs that ask for it fall back to TCP.
         (SOCK_STREAM, MULTIPATH_TCP) => return Err(Errno::ENOPROTOOPT.into()),
@@ -92,7 +94,7 @@ fn open_inet(
         }
         _ => return Err(Errno::ESOCKTNOSUPPORT.into()),
     };
-    Ok(inet::open(kernel, channel, family, protocol))
+    Ok(inet::open(kernel, channel, family, (protocol, identity.protocol)))
 }
 
 fn unix_identity(asked: Identity) -> Result<Identity, Errno> {

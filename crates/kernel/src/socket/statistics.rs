@@ -256,7 +256,7 @@ pub fn sockstat(kernel: &Kernel) -> String {
         |it: &Rc<Socket>| (it.identity.kind, it.identity.protocol) == (SOCK_STREAM, SOL_TCP);
     let fileless = of(Protocol::Tcp).filter(|it| it.id.is_none() && it.state != State::TimeWait);
     let [tcp, udp, raw] =
-        [Protocol::Tcp, Protocol::Udp, Protocol::RawIcmp].map(|it| in_use(kernel, Family::V4, it));
+        [Protocol::Tcp, Protocol::Udp, Protocol::Raw].map(|it| in_use(kernel, Family::V4, it));
     format!(
         "sockets: used {used}\nTCP: inuse {tcp} orphan {orphans} tw {waiting} alloc {} mem {}\n\
          UDP: inuse {udp} mem {}\nRAW: inuse {raw}\n",
@@ -268,7 +268,7 @@ pub fn sockstat(kernel: &Kernel) -> String {
 
 pub fn sockstat6(kernel: &Kernel) -> String {
     let [tcp, udp, raw] =
-        [Protocol::Tcp, Protocol::Udp, Protocol::RawIcmp].map(|it| in_use(kernel, Family::V6, it));
+        [Protocol::Tcp, Protocol::Udp, Protocol::Raw].map(|it| in_use(kernel, Family::V6, it));
     format!("TCP6: inuse {tcp}\nUDP6: inuse {udp}\nRAW6: inuse {raw}\n")
 }
 
@@ -288,7 +288,7 @@ pub fn protocols(kernel: &Kernel) -> String {
     for (family, suffix) in [(Family::V6, "v6"), (Family::V4, "")] {
         for (name, protocol, is_accounted) in [
             ("PING", Protocol::Ping, false),
-            ("RAW", Protocol::RawIcmp, false),
+            ("RAW", Protocol::Raw, false),
             ("UDP", Protocol::Udp, true),
             ("TCP", Protocol::Tcp, true),
         ] {

@@ -8,7 +8,7 @@ use linux_raw_sys::general::{CAP_NET_ADMIN, S_IFCHR};
 use linux_raw_sys::ioctl::*;
 use tidelock_net::routing::{Interface, InterfaceKind, TunnelMode};
 use tidelock_net::wire;
-use tidelock_protocol::record::Event;
+use tidelock_protocol::record::{Event, Packet};
 
 use super::interfaces::{self, NAME_BYTES};
 use super::ioctl::IfReq;
@@ -36,9 +36,6 @@ const VIRTIO_BYTES: usize = 10;
 const VIRTIO_NEEDS_CHECKSUM: u8 = 1;
 /// All the `TUN_F_*` of Linux 6.2.
 const OFFLOADS: u64 = 0x7f;
-
-/// The trace keeps this much of each packet: the headers of IPv6 and of TCP, without options.
-const RECORDED_BYTES: usize = 60;
 
 /// The channels of the files that are attached to each tunnel, by its index.
 #[derive(Default)]
@@ -73,7 +70,7 @@ pub(super) fn delete(kernel: &mut Kernel, index: u32) {
 }
 
 fn record(kernel: &mut Kernel, device: &str, is_sent: bool, packet: &[u8]) {
-    let (length, headers) = (packet.len() as u32, &packet[..packet.len().min(RECORDED_BYTES)]);
+    let (length, headers) = (packet.len() as u32, Packet::new(packet).headers());
     kernel.record_event(Event::Tunnelled { device, is_sent, length, headers });
 }
 

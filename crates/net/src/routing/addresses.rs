@@ -268,9 +268,7 @@ impl Routing {
         let stays_on_interface = destination.is_multicast() || reach >= scope::LINK;
         let all = self.interfaces.iter().flat_map(|each| self.addresses_on(each.index));
         let candidates = all.filter(|address| {
-            address.local.is_ipv6()
-                && (address.interface == interface
-                    || !stays_on_interface && address.scope < scope::LINK)
+            address.local.is_ipv6() && (address.interface == interface || !stays_on_interface)
         });
         let best = candidates.min_by_key(|address| {
             let shared = (leading_bits(address.local) ^ leading_bits(destination)).leading_zeros();

@@ -111,6 +111,15 @@ impl Routing {
 
     /// The route that the rules lead to, and which of its hops the packet takes.
     pub fn route(&self, query: &Query) -> Result<(&Route, NextHop), Error> {
+        self.route_within(query, scope::UNIVERSE)
+    }
+
+    /// The same, of the routes whose scope is no wider than `reach`.
+    pub(super) fn route_within(
+        &self,
+        query: &Query,
+        reach: u8,
+    ) -> Result<(&Route, NextHop), Error> {
         let rules = self.rules(Family::of(query.destination));
         for rule in rules.filter(|rule| self.applies(rule, query)) {
             match rule.action {
@@ -119,7 +128,8 @@ impl Routing {
                 RuleAction::Unreachable => return Err(Error::NetworkUnreachable),
                 RuleAction::Prohibit => return Err(Error::AccessDenied),
             }
-            let mut routes = self.covering(rule.table, query.destination);
+            let mut routes =
+                self.covering(rule.table, query.destination).filter(|route| route.scope >= reach);
             let found = routes.find_map(|route| Some((route, choose_hop(route, query)?)));
             let Some((route, hop)) = found.filter(|(route, _)| route.kind != RouteKind::Throw)
             else {

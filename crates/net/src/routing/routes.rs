@@ -7,7 +7,7 @@ use core::net::IpAddr;
 use core::ops::Range;
 
 use super::prefix::{is_link_local, leading_bits};
-use super::{Entry, LOOPBACK_INDEX, Prefix, Routing, scope};
+use super::{Entry, LOOPBACK_INDEX, Prefix, Query, Routing, scope};
 use crate::Error;
 
 /// The tables that Linux has rules for from the start.
@@ -267,9 +267,13 @@ impl Routing {
             return is_valid.then_some(hop.interface).ok_or(Error::Invalid);
         }
         let reach = (route.scope + 1).max(scope::LINK);
-        let way =
-            ways().find(|way| way.kind.error().is_some() || way.scope >= reach && is_named(way));
-        match way.ok_or(Error::NetworkUnreachable)? {
+        let query = Query { interface: hop.interface, ..Query::to(gateway) };
+        let mut own_table =
+            self.covering(route.table, gateway).filter(|_| route.table != table::MAIN);
+        let in_own_table = own_table.find(|way| way.scope >= reach && is_named(way));
+        match in_own_table
+            .map_or_else(|| Ok(self.route_within(&query, reach)?.0), Ok::<_, Error>)?
+        {
             Route { kind: RouteKind::Unicast | RouteKind::Local, hop, .. } => Ok(hop.interface),
             other => Err(other.kind.error().unwrap_or(Error::Invalid)),
         }

@@ -196,7 +196,7 @@ impl Stack {
         lent.renew(0, &mut payload);
         match self.sockets[id].protocol {
             Protocol::Ping => self.send_echo(id, (envelope.header, &envelope.way), &payload)?,
-            Protocol::RawIcmp => self.send_raw(id, (envelope.header, &envelope.way), &payload)?,
+            Protocol::Raw => self.send_raw(id, (envelope.header, &envelope.way), &payload)?,
             _ if envelope.segment_bytes == 0 || payload.is_empty() => {
                 self.send_udp(id, &envelope, &payload);
                 self.looping_lent = lent;
@@ -237,8 +237,11 @@ impl Stack {
             None => socket.remote.ok_or(Error::DestinationRequired),
         };
         let (mut way @ Way { source, .. }, destination) = self.ends(id, outgoing, destination?)?;
-        let protocol =
-            if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
+        let protocol = match socket.protocol {
+            Protocol::Udp => wire::UDP,
+            Protocol::Raw => socket.local.port() as u8,
+            _ => icmp::protocol(source),
+        };
         let mut header = socket.header(protocol, source, destination.ip());
         header.traffic_class = outgoing.traffic_class.unwrap_or(header.traffic_class);
         header.hop_limit = outgoing.hop_limit.unwrap_or(header.hop_limit);

@@ -7,7 +7,6 @@ use tidelock_protocol::Instant;
 
 use super::Stack;
 use super::input::reply_to;
-use super::ports::Claim;
 use crate::routing::{Query, Way};
 use crate::wire::icmp::version_of;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
@@ -39,39 +38,6 @@ impl Stack {
             [&[fields[0], 0, 0, 0, high, low, fields[6], fields[7]], data],
         );
         Ok(())
-    }
-
-    /// Raw sockets all have their protocol's number as their port, as on Linux.
-    pub(super) fn attach_raw(&mut self, id: SocketId, address: IpAddr) {
-        let socket = &mut self.sockets[id];
-        socket.bound = SocketAddr::new(address, protocol(address).into());
-        socket.local = socket.bound;
-        self.set_claim(id, Some(Claim::Receiving));
-    }
-
-    pub(super) fn send_raw(
-        &mut self,
-        id: SocketId,
-        (header, way): (IpHeader, &Way),
-        message: &[u8],
-    ) -> Result<(), Error> {
-        message.first_chunk::<4>().ok_or(Error::Invalid)?;
-        self.emit_datagram(id, (header, way), [&[], message]);
-        Ok(())
-    }
-
-    fn deliver_raw(&mut self, now: Instant, header: &IpHeader, message: &[u8]) {
-        let local = SocketAddr::new(header.destination, header.protocol.into());
-        let remote = SocketAddr::new(header.source, 0);
-        for id in self.receivers(Protocol::RawIcmp, local, remote, self.arrival).collect::<Vec<_>>()
-        {
-            if self.sockets[id].remote.is_none_or(|peer| peer.ip() == header.source) {
-                let mut packet = joined(header, message);
-                wire::fill_checksums(&mut packet);
-                let hidden = if header.source.is_ipv4() { 0 } else { header.bytes() };
-                self.deliver(now, id, header, remote, &packet[hidden..]);
-            }
-        }
     }
 
     pub(super) fn send_port_unreachable(&mut self, header: &IpHeader, datagram: &[u8]) {
@@ -228,7 +194,7 @@ struct Complaint {
     mtu: u32,
 }
 
-fn joined(header: &IpHeader, payload: &[u8]) -> Vec<u8> {
+pub(super) fn joined(header: &IpHeader, payload: &[u8]) -> Vec<u8> {
     let mut packet = Vec::new();
     header.emit(&mut packet, payload.len());
     packet.extend_from_slice(payload);

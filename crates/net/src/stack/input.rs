@@ -70,7 +70,7 @@ impl Stack {
             (wire::TCP, _) => self.handle_tcp(now, header, payload),
             (wire::UDP, _) => self.handle_udp(now, header, payload),
             (wire::ICMP, true) | (wire::ICMPV6, false) => self.handle_icmp(now, header, payload),
-            _ => {}
+            _ => self.deliver_raw(now, header, payload),
         }
     }
 

@@ -19,6 +19,7 @@ mod input;
 mod output;
 mod ports;
 mod prefetch;
+mod raw;
 mod socket;
 mod status;
 mod stream;
@@ -121,12 +122,9 @@ impl Stack {
             Self { pool, ..Self::attached(self.routing.attachment().clone(), self.random.clone()) };
     }
 
+    /// A raw socket comes from [`Self::open_raw`].
     pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
-        let id = self.sockets.insert(Socket::new(family, protocol, Options::default()));
-        if protocol == Protocol::RawIcmp {
-            self.attach_raw(id, self.sockets[id].local.ip());
-        }
-        id
+        self.sockets.insert(Socket::new(family, protocol, Options::default()))
     }
 
     /// The id is invalid afterwards. A connection lives on as an orphan until its FIN has been

@@ -63,9 +63,9 @@ impl Stack {
             error => error,
         })?;
         let ip = address.ip();
-        let is_icmp = matches!(socket.protocol, Protocol::Ping | Protocol::RawIcmp);
+        let is_icmp = matches!(socket.protocol, Protocol::Ping | Protocol::Raw);
         if is_icmp && socket.family == Family::V6 && ip.is_ipv4() {
-            let is_raw = socket.protocol == Protocol::RawIcmp;
+            let is_raw = socket.protocol == Protocol::Raw;
             return Err(if is_raw { Error::AddressNotAvailable } else { Error::Invalid });
         }
         if socket.protocol.is_stream() && ip.is_ipv6() && ip.is_multicast() {
@@ -78,7 +78,7 @@ impl Stack {
         {
             return Err(Error::AddressNotAvailable);
         }
-        if socket.protocol == Protocol::RawIcmp {
+        if socket.protocol == Protocol::Raw {
             self.attach_raw(id, ip);
             return Ok(());
         }
@@ -278,7 +278,7 @@ impl Stack {
     ) -> impl Iterator<Item = SocketId> + Clone {
         self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
             let socket = &self.sockets[id];
-            let is_peer = matches!(protocol, Protocol::Ping | Protocol::RawIcmp)
+            let is_peer = matches!(protocol, Protocol::Ping | Protocol::Raw)
                 || socket.remote.is_none_or(|peer| peer == remote);
             is_peer && socket.covers(local.ip()) && socket.may_use(by)
         })

@@ -46,10 +46,7 @@ pub fn has_valid_checksum(header: &IpHeader, payload: &[u8]) -> bool {
 
 /// Where the payload has its checksum, and the sum of the pseudo-header that it covers.
 fn checksum_field(header: &IpHeader, payload: &[u8]) -> Option<(usize, u64)> {
-    let pseudo_header = address_sum(header.source)
-        + address_sum(header.destination)
-        + u64::from(header.protocol)
-        + payload.len() as u64;
+    let pseudo_header = pseudo_header_sum(header, payload);
     let field = match header.protocol {
         TCP => (16, pseudo_header),
         UDP => (6, pseudo_header),
@@ -58,6 +55,19 @@ fn checksum_field(header: &IpHeader, payload: &[u8]) -> Option<(usize, u64)> {
         _ => return None,
     };
     (field.0 + 2 <= payload.len()).then_some(field)
+}
+
+/// Fills in a checksum of the `payload` and its pseudo-header. Returns `None` if the `offset` lies outside.
+pub fn fill_checksum_at(header: &IpHeader, payload: &mut [u8], offset: usize) -> Option<()> {
+    payload.get_mut(offset..offset + 2)?.fill(0);
+    let checksum = finish(pseudo_header_sum(header, payload) + sum(payload));
+    put(payload, offset, checksum.to_be_bytes());
+    Some(())
+}
+
+fn pseudo_header_sum(header: &IpHeader, payload: &[u8]) -> u64 {
+    let addresses = address_sum(header.source) + address_sum(header.destination);
+    addresses + u64::from(header.protocol) + payload.len() as u64
 }
 
 fn address_sum(address: IpAddr) -> u64 {

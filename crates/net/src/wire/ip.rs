@@ -45,6 +45,16 @@ impl IpHeader {
         }
     }
 
+    /// The same for a packet of IPv4 whose sender has left it to the stack to fill in the length.
+    pub fn parse_unfinished(packet: &[u8]) -> Option<(Self, &[u8])> {
+        let mut fixed: [u8; V4_BYTES] = *packet.first_chunk()?;
+        let payload =
+            packet.get(usize::from(fixed[0] & 0xf) * 4..).filter(|_| fixed[0] & 0xf >= 5)?;
+        put(&mut fixed, 0, [0x45]);
+        put(&mut fixed, 2, (V4_BYTES as u16).to_be_bytes());
+        Some((Self::parse_v4(&fixed)?.0, payload))
+    }
+
     fn parse_v4(packet: &[u8]) -> Option<(Self, &[u8])> {
         let fixed: &[u8; V4_BYTES] = packet.first_chunk()?;
         let place = u16_at(fixed, 6) & !V4_DONT_FRAGMENT;

@@ -8,7 +8,7 @@ mod tcp;
 
 pub use tidelock_protocol::packet::{ICMP, ICMPV6, TCP, UDP};
 
-pub use self::checksum::{fill_checksums, has_valid_checksum, verified};
+pub use self::checksum::{fill_checksum_at, fill_checksums, has_valid_checksum, verified};
 pub use self::ip::{Fragment, IpHeader, set_hop_limit};
 pub use self::offload::segments;
 pub use self::tcp::{

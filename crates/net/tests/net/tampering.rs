@@ -77,9 +77,8 @@ impl Game {
 
     /// A server and a client.
     fn open(&mut self) {
-        use Protocol::{Ping, RawIcmp, Tcp, Udp};
-        let (server, protocol) =
-            (self.below(2), self.pick(&[Tcp, Tcp, Tcp, Tcp, Udp, Ping, RawIcmp]));
+        use Protocol::{Ping, Raw, Tcp, Udp};
+        let (server, protocol) = (self.below(2), self.pick(&[Tcp, Tcp, Tcp, Tcp, Udp, Ping, Raw]));
         for host in [server, 1 - server] {
             let (address, options) = (self.address(server), self.options());
             let stack = &mut self.stacks[host];

@@ -192,6 +192,9 @@ impl Line<'_> {
             Event::PacketKept { source, sequence } => {
                 write!(f, "--- a fault keeps packet {sequence} of {} ---", self.run.name(source))
             }
+            Event::Tunnelled { device, length, .. } => {
+                write!(f, "--- {length} bytes pass {device} ---")
+            }
             Event::PacketReleased { source, sequence } => {
                 write!(f, "--- packet {sequence} of {} goes on ---", self.run.name(source))
             }

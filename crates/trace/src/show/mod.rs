@@ -13,6 +13,7 @@ mod replayed;
 mod strike;
 mod structures;
 mod syscalls;
+mod tunnels;
 
 use std::io::Write;
 
@@ -29,6 +30,7 @@ pub use self::perfetto::perfetto;
 pub use self::replayed::Replayed;
 pub use self::strike::Described;
 pub use self::syscalls::syscalls;
+pub use self::tunnels::tunnelled;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Style {

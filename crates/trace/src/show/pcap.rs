@@ -16,14 +16,18 @@ const SNAP_LENGTH: u32 = 1 << 18;
 const LINKTYPE_RAW: u32 = 101;
 
 pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
-    out.write_all(exports::PCAP)?;
-    write_words(out, &[SNAP_LENGTH, LINKTYPE_RAW])?;
+    write_heading(out)?;
     let start = run.manifest().settings.date_ns.unwrap_or_default().0;
     print(out, write_packet, |emit| {
         in_order_seen(run, filter, |seen, journey| {
             emit((start + (seen - Instant::ZERO), journey.length, journey.captured))
         })
     })
+}
+
+pub(super) fn write_heading(out: &mut dyn Write) -> io::Result<()> {
+    out.write_all(exports::PCAP)?;
+    write_words(out, &[SNAP_LENGTH, LINKTYPE_RAW])
 }
 
 fn in_order_seen(
@@ -60,9 +64,17 @@ fn write_packet(
     let captured_bytes = captured.len();
     captured.resize(length, 0);
     fill_checksums(&mut captured);
+    captured.truncate(captured_bytes);
+    write_as_it_is((time, length, captured), out)
+}
+
+pub(super) fn write_as_it_is(
+    (time, length, captured): (Span, usize, Vec<u8>),
+    out: &mut Vec<u8>,
+) -> io::Result<()> {
     let (seconds, nanos) = (time.as_secs() as u32, time.subsec_nanos() as u32);
-    write_words(out, &[seconds, nanos, captured_bytes as u32, length as u32])?;
-    out.write_all(&captured[..captured_bytes])
+    write_words(out, &[seconds, nanos, captured.len() as u32, length as u32])?;
+    out.write_all(&captured)
 }
 
 fn write_words(out: &mut dyn Write, words: &[u32]) -> io::Result<()> {

@@ -233,6 +233,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Firewalled { .. }
             | Event::LinkFaultMet { .. }
             | Event::PacketKept { .. }
+            | Event::Tunnelled { .. }
             | Event::PacketReleased { .. }
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }

@@ -34,9 +34,12 @@ pub fn open(
     kernel: &mut Kernel,
     channel: Channel,
     family: Family,
-    protocol: Protocol,
+    (protocol, number): (Protocol, u32),
 ) -> Box<dyn Endpoint> {
-    let id = kernel.network.stack.open(family, protocol);
+    let id = match protocol {
+        Protocol::Raw => kernel.network.stack.open_raw(family, number as u8),
+        _ => kernel.network.stack.open(family, protocol),
+    };
     if family == Family::V6 {
         // Only `inet_create` turns `IP_MULTICAST_ALL` on.
         kernel.network.stack.configure(kernel.now, id, |options| options.multicast_all.v4 = false);

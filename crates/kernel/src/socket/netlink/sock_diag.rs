@@ -81,7 +81,7 @@ pub fn answer(kernel: &Kernel, request: &Request) -> Result<Vec<Record>> {
     let protocol = match wide.unwrap_or(query.protocol.into()) {
         SOL_TCP => Protocol::Tcp,
         SOL_UDP => Protocol::Udp,
-        SOL_RAW => Protocol::RawIcmp,
+        SOL_RAW => Protocol::Raw,
         _ => return Ok(Vec::new()),
     };
     let filter = request.attribute::<InetDiagReq>(BYTECODE).unwrap_or_default();

@@ -26,7 +26,7 @@ pub static LEVEL: Level = Level {
     missing: table![
         SO_ATTACH_FILTER SO_DETACH_FILTER SO_LOCK_FILTER SO_ATTACH_BPF SO_ATTACH_REUSEPORT_CBPF
         SO_ATTACH_REUSEPORT_EBPF SO_DETACH_REUSEPORT_BPF SO_BPF_EXTENSIONS SO_PEEK_OFF
-        SO_MAX_PACING_RATE SO_MEMINFO SO_TXTIME SO_PASSPIDFD SO_PEERPIDFD SO_PASSRIGHTS
+        SO_MAX_PACING_RATE SO_TXTIME SO_PASSPIDFD SO_PEERPIDFD SO_PASSRIGHTS
         SO_WIFI_STATUS SO_NOFCS SO_CNX_ADVICE SO_PREFER_BUSY_POLL SO_BUSY_POLL_BUDGET
         SO_NETNS_COOKIE SO_BUF_LOCK SO_RESERVE_MEM SO_TXREHASH SO_RCVMARK SO_RCVPRIORITY SO_INQ
     ],
@@ -74,6 +74,7 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
         SO_COOKIE => bytes_of(socket.channel.number()),
         SO_ERROR => bytes_of(socket.endpoint.take_error(kernel).map_or(0, Errno::into_raw)),
         SO_ACCEPTCONN => bytes_of(u32::from(socket.endpoint.is_listening(kernel))),
+        SO_MEMINFO => memory_info(kernel, socket).as_bytes().to_vec(),
         SO_SNDLOWAT => bytes_of(1_u32),
         // As for a driver that doesn't poll.
         SO_INCOMING_NAPI_ID => bytes_of(0_u32),
@@ -146,6 +147,17 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
         _ => return Ok(false),
     }
     Ok(true)
+}
+
+/// The `SK_MEMINFO_*`: what each buffer holds and may hold, and at the end how many packets were dropped.
+fn memory_info(kernel: &Kernel, socket: &Socket) -> [u32; 9] {
+    let (queues, id) = (socket.endpoint.queues(kernel), socket.endpoint.in_stack());
+    let listed = id.and_then(|_| kernel.network.stack.list().find(|listed| listed.id == id));
+    let (unread, drops) = listed.map_or((queues.readable, 0), |it| (it.receive_queue, it.drops));
+    let unsent = queues.unacknowledged as u32;
+    let [sending, queued] =
+        if socket.identity.kind == SOCK_STREAM { [0, unsent] } else { [unsent, 0] };
+    [unread as u32, queues.receive_capacity, sending, queues.send_capacity, 0, queued, 0, 0, drops]
 }
 
 /// Linux doubles what is asked for, to allow for its own bookkeeping.

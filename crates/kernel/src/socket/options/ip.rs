@@ -7,12 +7,12 @@ use tidelock_net::{DEFAULT_HOP_LIMIT, Family, SocketId};
 use tidelock_protocol::table;
 
 use super::general::administer;
-use super::{Level, Rule, bytes_of, configure, flag, number, value_of};
+use super::{Level, Rule, Setting, bytes_of, configure, flag, number, value_of};
 use crate::network::Network;
 use crate::prelude::*;
-use crate::socket::Socket;
 use crate::socket::inet::{address, ancillary};
 use crate::socket::interfaces;
+use crate::socket::{Identity, Socket};
 
 const HOP_LIMIT: i32 = DEFAULT_HOP_LIMIT as i32;
 const PATH_MTU_MODES: Rule = Rule::Between(IP_PMTUDISC_DONT as i32, IP_PMTUDISC_OMIT as i32);
@@ -33,6 +33,8 @@ pub static V4: Level = Level {
         flag(IP_FREEBIND).sets(|options, on| options.free_bind = on != 0),
         number(IP_TRANSPARENT, 0, Rule::Custom(transparent))
             .sets(|options, on| options.transparent = on != 0),
+        number(IP_HDRINCL, 0, Rule::Custom(includes_header))
+            .sets(|options, on| options.includes_header = on != 0),
         flag(IP_PKTINFO),
         flag(IP_RECVTTL),
         flag(IP_RECVTOS),
@@ -60,6 +62,10 @@ pub static V4: Level = Level {
     ],
 };
 
+/// A raw socket of IPv6 has it at the level `SOL_RAW` too.
+pub(super) const CHECKSUM: Setting = number(IPV6_CHECKSUM, -1, Rule::Custom(checksum_offset))
+    .sets(|options, offset| options.checksum_offset = u16::try_from(offset).ok());
+
 pub static V6: Level = Level {
     settings: &[
         number(IPV6_V6ONLY, 0, Rule::Custom(v6_only)).sets(|options, on| options.v6_only = on != 0),
@@ -76,6 +82,7 @@ pub static V6: Level = Level {
         flag(IPV6_FREEBIND).sets(|options, on| options.free_bind = on != 0),
         number(IPV6_TRANSPARENT, 0, Rule::Custom(transparent))
             .sets(|options, on| options.transparent = on != 0),
+        CHECKSUM,
         flag(IPV6_RECVPKTINFO),
         flag(IPV6_RECVHOPLIMIT),
         flag(IPV6_RECVTCLASS),
@@ -282,6 +289,24 @@ fn traffic_class_v6(_: &mut Kernel, socket: &Socket, class: i32) -> Result<i32> 
     match class {
         -1..=255 => Ok(traffic_class(socket, class.max(0))),
         _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn includes_header(_: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
+    let is_raw = (socket.identity.family, socket.identity.kind) == (AF_INET, SOCK_RAW);
+    if is_raw { Ok((on != 0).into()) } else { Err(Errno::ENOPROTOOPT.into()) }
+}
+
+/// RFC 3542, 3.1.
+fn checksum_offset(_: &mut Kernel, socket: &Socket, offset: i32) -> Result<i32> {
+    match socket.identity {
+        Identity { kind: SOCK_RAW, protocol, .. }
+            if protocol == IPPROTO_ICMPV6 || offset > 0 && offset % 2 == 1 =>
+        {
+            Err(Errno::EINVAL.into())
+        }
+        Identity { kind: SOCK_RAW, .. } => Ok(offset.max(-1)),
+        _ => Err(Errno::ENOPROTOOPT.into()),
     }
 }
 

@@ -162,6 +162,8 @@ static SCTP: Level = Level {
     ..Level::plain(&[], &[])
 };
 
+static RAW_V6: Level = Level::plain(&[ip::CHECKSUM], &[]);
+
 static RAW_ICMP: Level = Level::plain(&[], &[("ICMP_FILTER", 1)]);
 
 /// The default and the range of a TCP option that is a plain number.
@@ -192,6 +194,7 @@ fn level_of(socket: &Socket, level: u32) -> Option<&'static Level> {
         (SOL_TCP, AF_INET | AF_INET6) if identity.protocol == level => Some(&tcp::LEVEL),
         (SOL_UDP, AF_INET | AF_INET6) if identity.protocol == level => Some(&UDP),
         (SOL_RAW, AF_INET) | (SOL_ICMPV6, AF_INET6) if identity.kind == SOCK_RAW => Some(&RAW_ICMP),
+        (SOL_RAW, AF_INET6) if identity.kind == SOCK_RAW => Some(&RAW_V6),
         (SOL_SCTP, AF_INET | AF_INET6) if identity.protocol == level => Some(&SCTP),
         (SOL_NETLINK, AF_NETLINK) => Some(&netlink::LEVEL),
         _ => None,

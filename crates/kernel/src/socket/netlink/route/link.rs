@@ -59,6 +59,8 @@ pub fn set(kernel: &mut Kernel, request: &Request) -> Result<()> {
     let may_create = request.kind() == RTM_NEWLINK as u16 && request.has(NLM_F_CREATE);
     let asked: IfInfoMsg = request.fixed()?;
     let found = find(kernel, request).map(|interface| interface.index);
+    let found = found
+        .map_err(|errno| if request.kind() == RTM_NEWLINK as u16 { Errno::ENODEV } else { errno });
     if found.is_ok() && request.kind() == RTM_NEWLINK as u16 && request.has(NLM_F_EXCL) {
         return Err(Errno::EEXIST.into());
     }

@@ -53,6 +53,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What a hold does to senders](holds.md): losing nothing, and delaying only the target.
 - [The world as one table](world.md): how every host knows every address, latency and network fault.
 - [Links that fill, and are shared](links.md): queues whose packets' times are fixed when they are queued.
+- [Interfaces and routes as data](routes.md): Linux's tables, tunnels, and random requests as the oracle.
 - [Multicast, NAT and other queues](multicast-and-nat.md): work between hosts, in a design that has only hosts.
 
 ## Speed

@@ -158,12 +158,12 @@ hosts:
 }
 
 #[test]
-fn what_would_change_the_interfaces_stops_by_name() {
+fn what_the_network_lacks_stops_by_name() {
     let sctp = "import socket; socket.socket(2, 1, 132).connect(('127.0.0.1', 9))";
     for (path, arguments, feature) in [
-        ("ip", vec!["addr", "del", "127.0.0.1/8", "dev", "lo"], "sendmsg:RTM_DELADDR"),
-        ("ip", vec!["tuntap", "add", "mode", "tun"], "openat:/dev/net/tun"),
-        ("busybox", vec!["ifconfig", "eth0", "10.0.0.1"], "ioctl:SIOCSIFADDR"),
+        ("ip", vec!["link", "add", "type", "veth"], "sendmsg:RTM_NEWLINK"),
+        ("ip", vec!["tuntap", "add", "mode", "tap"], "ioctl:IFF_TAP"),
+        ("busybox", vec!["arp", "-s", "10.0.0.1", "2:0:0:0:0:1"], "ioctl:SIOCSARP"),
         ("python3", vec!["-c", sctp], "connect:IPPROTO_SCTP"),
     ] {
         let process = format!("{{ path: {path}, args: {arguments:?}, user: root }}");

@@ -1,15 +1,16 @@
 """Makes random series of routing netlink requests, and prints what each does.
 
-usage: random_netlink.py FIRST_SEED LAST_SEED [-v]
+usage: random_netlink.py FIRST_SEED LAST_SEED [-v] [--damage]
 
 Run it as root, inside Tidelock or in a network namespace of its own. For each request it notes the error, what
 is announced, and the tables afterwards. It prints a checksum of that for each seed, or with -v all of it.
+With --damage, each change is followed by copies of its request with wrong bytes, which only must do no harm.
 """
 
+import contextlib
 import errno
 import fcntl
 import hashlib
-import os
 import random
 import socket
 import struct
@@ -55,9 +56,22 @@ def messages(rest: bytes) -> Iterator[Message]:
         rest = rest[length:]
 
 
+def send_damaged(kind: int, flags: int, body: bytes) -> None:
+    draw = random.Random(body)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW) as link:
+        for _ in range(8):
+            damaged = bytearray(body[: draw.randint(1, 4 * len(body))] + draw.randbytes(draw.choice((0, 0, 12))))
+            for _ in range(draw.randint(0, 3)):
+                damaged[draw.randrange(len(damaged))] = draw.choice((0, 1, 4, 8, 9, 255, draw.randrange(256)))
+            other = draw.choice((kind, kind, kind, draw.randint(16, 34)))
+            link.send(struct.pack("IHHII", 16 + len(damaged), other, 1 | flags, 1, 0) + damaged)
+
+
 def ask(kind: int, flags: int, body: bytes) -> tuple[str, list[Message]]:
     """Returns the name of the error, and the answers."""
     answers = []
+    if "--damage" in sys.argv and kind % 4 != GETADDR % 4:
+        send_damaged(kind, flags, body)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW) as link:
         link.send(struct.pack("IHHII", 16 + len(body), kind, 1 | ACK | flags, 1, 0) + body)
         while True:
@@ -214,16 +228,14 @@ def drain(listener: socket.socket) -> Iterator[Message]:
 
 
 def run(seed: int) -> list[str]:
-    files = [os.open("/dev/net/tun", os.O_RDWR) for _ in DEVICES]
-    for file, name in zip(files, DEVICES, strict=True):
-        fcntl.ioctl(file, TUNSETIFF, struct.pack("16sH22x", name.encode(), TUN_WITHOUT_INFO))
-        without_link_local = attribute(26, attribute(V6, attribute(8, b"\1")))
-        set_link(socket.if_nametoindex(name), 0, 0, without_link_local)
-    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW) as listener:
+    with contextlib.ExitStack() as files, socket.socket(socket.AF_NETLINK, socket.SOCK_RAW) as listener:
+        for name in DEVICES:
+            file = files.enter_context(open("/dev/net/tun", "r+b", buffering=0))
+            fcntl.ioctl(file, TUNSETIFF, struct.pack("16sH22x", name.encode(), TUN_WITHOUT_INFO))
+            without_link_local = attribute(26, attribute(V6, attribute(8, b"\1")))
+            set_link(socket.if_nametoindex(name), 0, 0, without_link_local)
         listener.bind((0, sum(1 << group - 1 for group in GROUPS)))
         lines = list(Series(seed).lines(listener))
-    for file in files:
-        os.close(file)
     for _, body in dump(GETROUTE):
         if body[5] == 4:
             ask(DELROUTE, 0, body)
@@ -243,6 +255,11 @@ def main() -> None:
                 if body[4] == index:
                     ask(DELADDR, 0, body)
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
+        if "--damage" in sys.argv:
+            # It may have deleted or renamed a device.
+            with contextlib.suppress(OSError):
+                run(seed)
+            continue
         text = "\n".join(run(seed))
         print(seed, text if "-v" in sys.argv else hashlib.sha256(text.encode()).hexdigest()[:16])
 

@@ -33,9 +33,9 @@ impl Stack {
         &mut self,
         id: SocketId,
         (mut header, way): (IpHeader, &Way),
-        mut message: &[u8],
+        message: &[u8],
     ) -> Result<(), Error> {
-        let (options, mut summed) = (&self.sockets[id].options, Vec::new());
+        let (options, mut summed, mut message) = (&self.sockets[id].options, Vec::new(), message);
         if options.includes_header {
             let own = IpHeader::parse_unfinished(message).filter(|_| header.source.is_ipv4());
             let (own, payload) =

@@ -71,7 +71,10 @@ impl Stack {
         let (socket, peer) = (&self.sockets[id], self.sockets[id].remote?);
         match socket.kind {
             Kind::Stream(_) => Some(socket.way),
-            _ => self.ends(id, &Outgoing::default(), peer).ok().map(|(way, _)| way),
+            _ => {
+                let own = self.ends(id, &Outgoing::default(), peer).map(|(way, _)| way);
+                own.or_else(|_| self.routing.way(socket.query(None, peer.ip()))).ok()
+            }
         }
     }
 

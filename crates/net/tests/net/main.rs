@@ -13,3 +13,4 @@ mod sockets;
 mod support;
 mod tampering;
 mod throughput;
+mod tunnels;

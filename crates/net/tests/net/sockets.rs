@@ -180,6 +180,6 @@ fn each_address_has_all_the_ephemeral_ports() {
 #[test]
 fn a_raw_socket_of_ipv6_takes_no_mapped_address() {
     let stack = &mut stack();
-    let raw = stack.open(Family::V6, Protocol::Raw);
+    let raw = stack.open_raw(Family::V6, tidelock_net::wire::ICMPV6);
     assert_eq!(stack.bind(raw, address("[::ffff:127.0.0.1]:0")), Err(Error::AddressNotAvailable));
 }

@@ -178,6 +178,7 @@ impl Script {
             traffic_class: 0,
             hop_limit: 64,
             fragment: None,
+            may_fragment: false,
         };
         let mut packet = Vec::new();
         header.emit(&mut packet, segment.header_bytes() + bytes);

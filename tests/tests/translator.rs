@@ -73,3 +73,26 @@ fn stores_to_code_are_seen_after_a_cache_that_metering_has_filled_is_dropped() {
         }
     }
 }
+
+/// The program has no generated code, so it takes no fault at which its cache could be dropped.
+#[test]
+fn a_cache_that_only_metering_has_used_is_dropped_when_its_host_tidies() {
+    let bench = Bench::default();
+    bench.write(
+        "main.py",
+        "import sys, time
+for _ in range(2):
+    for _ in range(12): time.time()
+    sorted(str(number) for number in range(100))
+    for _ in range(30): time.sleep(float(sys.argv[1]))",
+    );
+    let blocks = |pause: &str| {
+        let process = format!("{{ path: python3, args: -I /scenario/main.py {pause} }}");
+        let hosts = format!("host: {{ count: 2, latency: 5ms, processes: [{process}] }}");
+        let scenario = format!("{{ general: {{ stop_time: 70s }}, hosts: {{ {hosts} }} }}");
+        bench.run(&scenario, pause, "--no-pack --strict-lockstep").expect(0);
+        bench.json(&format!("{pause}/stats.json"))["translated_blocks"].as_u64().unwrap()
+    };
+    let (kept, dropped) = (blocks("0.001"), blocks("1"));
+    assert!(kept > 100 && dropped > kept * 3 / 2, "{kept} blocks, and {dropped}");
+}

@@ -16,7 +16,7 @@ use crate::{Alias, Process, Stop, lean, least};
 /// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
 const MAX_PROTECTED_PAGES: usize = 1 << 13;
 const MIN_BUCKETS: usize = 1 << 11;
-/// Fewer blocks take less memory than an empty cache's tables.
+/// Fewer blocks take less memory than the tables of the new cache that lean blocks would need.
 const MIN_DROPPED_BLOCKS: usize = 1 << 10;
 const MAX_BLOCKS: usize = 1 << 21;
 /// A cache with more blocks, live or dead, is not kept for the next program. These take some 16 MiB.
@@ -138,7 +138,7 @@ impl Cache {
     /// See [`crate::Translator::is_mostly_counting`].
     pub fn is_mostly_counting(&self) -> bool {
         let lean = self.blocks.iter().filter(|block| block.is_lean).count();
-        self.blocks.len() - lean >= MIN_DROPPED_BLOCKS.max(4 * lean)
+        lean == 0 || self.blocks.len() - lean >= MIN_DROPPED_BLOCKS.max(4 * lean)
     }
 
     pub fn needs_flush(&self) -> bool {

@@ -14,9 +14,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
+use rustix::process::{Pid, Signal, kill_process_group};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::layout::{EXIT_MACHINES_FAULT, INPUTS_FD, MAX_MIRRORS, RUN_FD};
 use tidelock_protocol::mailbox::Setup;
@@ -30,6 +30,9 @@ use crate::{Build, Error, cannot};
 // sets it itself. Gain not measured. See journal/guided-shim.md.
 /// Names another build of the same sources to run in its place, such as one with counters or symbols.
 const OTHER_SHIM: &str = "TIDELOCK_SHIM";
+
+/// The process groups of all [`Guests`] that this engine has now.
+static GROUPS: RwLock<Vec<Pid>> = RwLock::new(Vec::new());
 
 pub struct Guests {
     pub group: Pid,
@@ -54,6 +57,7 @@ impl Guests {
         }
         let (group, messages) = spawn(shared, inputs, &cores.all())
             .map_err(cannot("start the shim (see `ulimit -u` and `vm.memfd_noexec`)"))?;
+        GROUPS.write().push(group);
         Ok(Self { group, messages, is_ending: Mutex::new(false), killed_cpu: Mutex::default() })
     }
 
@@ -84,6 +88,12 @@ impl Guests {
 
     pub fn killed_cpu(&self) -> Duration {
         *self.killed_cpu.lock()
+    }
+}
+
+impl Drop for Guests {
+    fn drop(&mut self) {
+        GROUPS.write().retain(|&group| group != self.group);
     }
 }
 
@@ -169,10 +179,13 @@ fn spawn(shared: &SharedMemory, inputs: &Inputs, cpus: &[usize]) -> io::Result<(
     Ok((first, messages))
 }
 
-/// Returns the process that a mailbox names, if it is a child of the engine. A wild write can put any id there.
+/// Returns the process that a mailbox names, if it is a guest of this engine. A wild write can put any id there.
+/// To ask `waitid` would take the lock of Linux's that every fork and exit on the machine needs.
 pub fn child(pid: u32) -> Option<Pid> {
-    let only_ask = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    Pid::from_raw(pid.try_into().ok()?).filter(|&pid| waitid(WaitId::Pid(pid), only_ask).is_ok())
+    let pid = Pid::from_raw(pid.try_into().ok()?)?;
+    // SAFETY: it touches no memory. Rustix's can't return the 0 that Linux's own threads have.
+    let group = unsafe { libc::getpgid(pid.as_raw_pid()) };
+    GROUPS.read().iter().any(|own| own.as_raw_pid() == group).then_some(pid)
 }
 
 /// The processor time that the guests which are alive now have used.

@@ -11,7 +11,8 @@ through, it kills the elected keeper, a shelf and a tenth of the workers. In the
 and makes a sample of the runs again.
 
 On real machines, do the same with their own tools. `count` then counts the runs of the workers that lived, between two
-Unix times. One machine can't read all that a thousand have stored, so each fetches and verifies a share.
+Unix times. One machine can't read all that a thousand have stored, so each fetches a share, which checks every byte
+by its hash. It also verifies the first of those, record by record.
 
 A run counts by the share of its time that lies within those seconds, so waves of results don't matter. The machines'
 clocks must agree. `compare` exits with 0 if each living worker of the larger fleet makes at least
@@ -141,9 +142,11 @@ def read_back(fleet: Fleet, store: str, share: int, shares: int) -> None:
     for row in rows:
         with tempfile.TemporaryDirectory() as folder:
             fleet.ask("fetch", store, "--fleet", fleet.plan, "--seed", str(row["seed"]), "--out", f"{folder}/run")
-            if f"verified: digest {row['digest']}" not in fleet.ask("verify", f"{folder}/run"):
+            if row is rows[0]:
+                fleet.ask("verify", f"{folder}/run")
+            if json.loads(Path(f"{folder}/run/manifest.json").read_text())["digest"] != row["digest"]:
                 sys.exit(f"seed {row['seed']} was stored with another digest than its result's")
-    print(f"{len(rows)} runs verified")
+    print(f"{len(rows)} runs read back")
 
 
 def compare_with_plain_runs(fleet: Fleet, scenario: str, rows: list[Any], has_chaos: bool) -> None:

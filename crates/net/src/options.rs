@@ -48,6 +48,15 @@ pub struct Options {
     /// Where TCP's autotuning starts: the middle values of Linux's `tcp_wmem` and `tcp_rmem`.
     pub initial_send_buffer_bytes: u32,
     pub initial_receive_buffer_bytes: u32,
+    /// Where it ends: their last values.
+    pub max_send_buffer_bytes: u32,
+    pub max_receive_buffer_bytes: u32,
+    /// `tcp_slow_start_after_idle`.
+    pub starts_slowly_after_idle: bool,
+    /// The host's queue is `fq`, which paces every connection.
+    pub is_paced: bool,
+    /// `SO_MAX_PACING_RATE`, in bytes a second.
+    pub max_pacing_rate: u64,
     /// `SO_RCVLOWAT`, at least 1. It affects readiness only.
     pub receive_low_water_bytes: u32,
     /// Whether a connection remembers where its unread segments end. That changes nothing that it does.
@@ -96,6 +105,8 @@ pub struct Options {
     pub max_segment_bytes: Option<u16>,
     /// `TCP_NOTSENT_LOWAT`.
     pub unsent_low_water_bytes: Option<u32>,
+    /// `tcp_notsent_lowat`, which holds unless that is set.
+    pub hosts_unsent_low_water_bytes: Option<u32>,
     /// `TCP_WINDOW_CLAMP`.
     pub window_clamp_bytes: Option<u32>,
     /// `TCP_USER_TIMEOUT`.
@@ -141,6 +152,12 @@ impl<T: Copy> PerFamily<T> {
     }
 }
 
+impl Options {
+    pub(crate) fn unsent_mark_bytes(&self) -> Option<u32> {
+        self.unsent_low_water_bytes.or(self.hosts_unsent_low_water_bytes)
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {
@@ -161,6 +178,12 @@ impl Default for Options {
             receive_buffer_bytes: None,
             initial_send_buffer_bytes: 16_384,
             initial_receive_buffer_bytes: 131_072,
+            max_send_buffer_bytes: 4 << 20,
+            max_receive_buffer_bytes: 6 << 20,
+            starts_slowly_after_idle: true,
+            is_paced: false,
+            max_pacing_rate: u64::MAX,
+            hosts_unsent_low_water_bytes: None,
             receive_low_water_bytes: 1,
             notes_segments: false,
             linger: None,

@@ -261,6 +261,9 @@ pub struct TcpInfo {
     pub bytes_received: u64,
     pub delivery_bytes_per_second: u64,
     pub is_app_limited: bool,
+    /// In bytes a second, or `u64::MAX` if it is not paced.
+    pub pacing_rate: u64,
+    pub max_pacing_rate: u64,
     pub delivered: u32,
     /// How long it has had something to send, and how much of that it was held up by each buffer.
     pub busy: Span,

@@ -19,6 +19,7 @@ mod summary;
 mod sys;
 mod sysctl;
 mod sysctl_net;
+mod sysctl_tcp;
 
 use crate::filesystem::Volume;
 use crate::filesystem::pseudo::{Roots, Series, Shape, Subject, Table, line};

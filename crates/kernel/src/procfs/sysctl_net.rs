@@ -1,16 +1,15 @@
 //! `/proc/sys/net`. It tells how the simulated stack behaves, so that little of it can be changed.
 
 use linux_raw_sys::net::{TCP_KEEPCNT, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_SYNCNT};
+use tidelock_net::Family;
 use tidelock_net::routing::Interface;
-use tidelock_net::{DATAGRAM_BUFFER_BYTES, Family};
-use tidelock_protocol::world::SocketBuffer;
 
 use super::Shape::{self, *};
-use super::{Subject, Table, line};
+use super::{Subject, Table, line, sysctl_tcp as tcp};
 use crate::filesystem::pseudo::{Tuning, number_in};
 use crate::prelude::*;
 use crate::socket::interfaces;
-use crate::socket::tuning::{self, Tunable};
+use crate::socket::tuning::{self, Side, Tunable};
 
 pub const ENTRIES: Table = &[
     ("core", Dir(SOCKETS)),
@@ -20,11 +19,12 @@ pub const ENTRIES: Table = &[
 ];
 
 const SOCKETS: Table = &[
+    ("default_qdisc", tcp::QUEUE),
     ("optmem_max", Obeyed("131072")),
-    ("rmem_default", Planned(|kernel, _| datagram_buffer(kernel.plan.receive_buffer))),
+    ("rmem_default", Tuned(&Tunable::DatagramBuffer(Side::Receive))),
     ("rmem_max", Tuned(&Tunable::MostReceiveBuffer)),
     ("somaxconn", Tuned(&Tunable::MostBacklog)),
-    ("wmem_default", Planned(|kernel, _| datagram_buffer(kernel.plan.send_buffer))),
+    ("wmem_default", Tuned(&Tunable::DatagramBuffer(Side::Send))),
     ("wmem_max", Tuned(&Tunable::MostSendBuffer)),
     (
         "",
@@ -40,7 +40,7 @@ const SOCKETS: Table = &[
     (
         "",
         Lacking(
-            "default_qdisc dev_weight_rx_bias dev_weight_tx_bias devconf_inherit_init_net
+            "dev_weight_rx_bias dev_weight_tx_bias devconf_inherit_init_net
             fb_tunnels_only_for_init_net gro_normal_batch high_order_alloc_disable max_skb_frags netdev_rss_key
             netdev_unregister_timeout_secs skb_defer_max tstamp_allow_data txrehash",
         ),
@@ -55,12 +55,9 @@ const IPV4: Table = &[
     ("ip_unprivileged_port_start", Obeyed("0")),
     ("ping_group_range", Obeyed("0\t2147483647")),
     ("tcp_adv_win_scale", Obeyed("1")),
-    ("tcp_allowed_congestion_control", Obeyed("reno cubic")),
-    ("tcp_available_congestion_control", Fixed("reno cubic")),
-    (
-        "tcp_congestion_control",
-        Planned(|kernel, _| line(kernel.plan.network.congestion_control.name())),
-    ),
+    ("tcp_allowed_congestion_control", Obeyed("reno cubic bbr")),
+    ("tcp_available_congestion_control", Fixed("reno cubic bbr")),
+    ("tcp_congestion_control", tcp::CONGESTION_CONTROL),
     ("tcp_fastopen", Obeyed("1")),
     ("tcp_fin_timeout", Obeyed("60")),
     ("tcp_keepalive_intvl", Tuned(&Tunable::Tcp(TCP_KEEPINTVL))),
@@ -70,15 +67,16 @@ const IPV4: Table = &[
     ("tcp_max_orphans", Ceiling("65536", 65_536)),
     ("tcp_max_tw_buckets", Ceiling("65536", 65_536)),
     ("tcp_moderate_rcvbuf", Planned(|kernel, _| line(u8::from(kernel.plan.receive_buffer.is_none_or(|it| it.autotunes))))),
+    ("tcp_notsent_lowat", Tuned(&Tunable::UnsentLowWater)),
     ("tcp_retries2", Obeyed("15")),
-    ("tcp_rmem", Planned(|kernel, _| stream_buffer(kernel.plan.receive_buffer, [128 << 10, 6 << 20]))),
+    ("tcp_rmem", tcp::RECEIVE_BUFFER),
     ("tcp_sack", Obeyed("1")),
-    ("tcp_slow_start_after_idle", Obeyed("1")),
+    ("tcp_slow_start_after_idle", Tuned(&Tunable::SlowStartAfterIdle)),
     ("tcp_syn_retries", Tuned(&Tunable::Tcp(TCP_SYNCNT))),
     ("tcp_synack_retries", Obeyed("5")),
     ("tcp_timestamps", Obeyed("1")),
     ("tcp_window_scaling", Obeyed("1")),
-    ("tcp_wmem", Planned(|kernel, _| stream_buffer(kernel.plan.send_buffer, [16 << 10, 4 << 20]))),
+    ("tcp_wmem", tcp::SEND_BUFFER),
     (
         "",
         Rows(lines! {
@@ -92,7 +90,7 @@ const IPV4: Table = &[
             Obeyed {
                 "icmp_echo_ignore_all": "0", "icmp_echo_ignore_broadcasts": "1", "igmp_max_memberships": "20",
                 "ip_local_reserved_ports": "", "ip_no_pmtu_disc": "0", "ip_nonlocal_bind": "0",
-                "tcp_abort_on_overflow": "0", "tcp_ecn": "0", "tcp_notsent_lowat": "4294967295",
+                "tcp_abort_on_overflow": "0", "tcp_ecn": "0",
                 "tcp_orphan_retries": "0", "tcp_retries1": "3", "tcp_rfc1337": "0", "tcp_stdurg": "0",
                 "tcp_syncookies": "1", "tcp_tw_reuse": "2",
             }
@@ -246,24 +244,10 @@ fn disable_ipv6(kernel: &mut Kernel, subject: Subject, text: &[u8]) -> Result<()
 
 impl Tuning for Tunable {
     fn get(&self, kernel: &mut Kernel) -> u64 {
-        kernel.sockets.tuning().get(*self).into()
+        tuning::get(kernel, *self).into()
     }
 
     fn set(&self, kernel: &mut Kernel, value: u64) -> bool {
         u32::try_from(value).is_ok_and(|value| tuning::set(kernel, *self, value))
     }
-}
-
-fn datagram_buffer(planned: Option<SocketBuffer>) -> Result<Vec<u8>> {
-    line(planned.map_or(DATAGRAM_BUFFER_BYTES, |buffer| buffer.bytes))
-}
-
-/// The least size of a TCP socket's buffer, the first, and the most that it is tuned to.
-fn stream_buffer(planned: Option<SocketBuffer>, usual: [u32; 2]) -> Result<Vec<u8>> {
-    let [first, most] = match planned {
-        Some(SocketBuffer { bytes, autotunes: true }) => [bytes, bytes.max(usual[1])],
-        Some(SocketBuffer { bytes, autotunes: false }) => [bytes, bytes],
-        None => usual,
-    };
-    line(format_args!("4096\t{first}\t{most}"))
 }

@@ -57,10 +57,6 @@ impl Sockets {
         &self.unix
     }
 
-    pub fn tuning(&mut self) -> &mut tuning::Tuning {
-        &mut self.tuning
-    }
-
     pub fn prefetch(&self, prefetch_budget: PrefetchBudget) {
         self.inet.prefetch(prefetch_budget);
     }
@@ -228,7 +224,7 @@ impl Socket {
         let (settings, waiting) = (settings.into(), waiting.into());
         let blank = Self::new(self.identity, channel, endpoint);
         let socket = Self { settings, waiting, ..blank };
-        tuning::apply_to_tcp(kernel, &socket);
+        tuning::follow(kernel, &socket, false);
         Ok((socket, peer))
     }
 

@@ -4,7 +4,7 @@ use linux_raw_sys::general::{O_CLOEXEC, O_NONBLOCK, O_RDWR};
 use linux_raw_sys::net::{SHUT_RD, SHUT_RDWR, SHUT_WR};
 
 use crate::prelude::*;
-use crate::socket::tuning::Tunable;
+use crate::socket::tuning::{self, Tunable};
 use crate::socket::{self, Address, MessageFlags, Shutdown, Socket, options};
 
 syscalls![
@@ -57,7 +57,7 @@ fn bind(kernel: &mut Kernel, fd: Fd, address: UserPtr<u8>, length: i32) -> Sysca
 
 fn listen(kernel: &mut Kernel, fd: Fd, backlog: i32) -> SyscallResult {
     let (socket, _) = socket_of(kernel, fd)?;
-    let most = kernel.sockets.tuning().get(Tunable::MostBacklog);
+    let most = tuning::get(kernel, Tunable::MostBacklog);
     socket.listen(kernel, (backlog as u32).min(most)).map(|()| 0)
 }
 

@@ -118,6 +118,8 @@ impl Stack {
         let unconnected = TcpInfo {
             state: self.state(id),
             rto: Span::from_secs(1),
+            pacing_rate: socket.options.max_pacing_rate,
+            max_pacing_rate: socket.options.max_pacing_rate,
             snd_mss: DEFAULT_MSS,
             quick_ack: true,
             ..TcpInfo::default()

@@ -1,12 +1,14 @@
-//! The congestion window, in whole segments. Slow start and the restart after idling are common to
-//! all algorithms. Reno (RFC 5681) and [CUBIC](super::cubic) differ in how fast the window grows in
+//! The congestion window, in whole segments. [BBR](super::bbr) sets it by itself. The others share slow start and the
+//! restart after idling. Reno (RFC 5681) and [CUBIC](super::cubic) differ in how fast the window grows in
 //! congestion avoidance, and in how far it falls after a loss.
 
+use alloc::boxed::Box;
 use core::ops::Range;
 
 use tidelock_protocol::world::network::CongestionControl;
 use tidelock_protocol::{Instant, Span};
 
+use super::bbr::Bbr;
 use super::cubic::Cubic;
 
 /// RFC 6928.
@@ -24,6 +26,7 @@ pub struct Congestion {
 enum Algorithm {
     Reno,
     Cubic(Cubic),
+    Bbr(Box<Bbr>),
 }
 
 impl Default for Congestion {
@@ -43,7 +46,16 @@ impl Congestion {
         self.algorithm = match control {
             CongestionControl::Reno => Algorithm::Reno,
             CongestionControl::Cubic => Algorithm::Cubic(Cubic::default()),
+            CongestionControl::Bbr => Algorithm::Bbr(Box::default()),
         };
+    }
+
+    pub fn bbr(&self) -> Option<&Bbr> {
+        if let Algorithm::Bbr(bbr) = &self.algorithm { Some(bbr) } else { None }
+    }
+
+    pub fn bbr_mut(&mut self) -> Option<&mut Bbr> {
+        if let Algorithm::Bbr(bbr) = &mut self.algorithm { Some(bbr) } else { None }
     }
 
     pub fn in_slow_start(&self) -> bool {
@@ -69,7 +81,7 @@ impl Congestion {
             return;
         }
         let cost = match &mut self.algorithm {
-            Algorithm::Reno => self.cwnd,
+            Algorithm::Reno | Algorithm::Bbr(_) => self.cwnd,
             Algorithm::Cubic(it) => it.segments_per_step(now, self.cwnd, acknowledged, min_rtt),
         };
         // Credit that was saved at a higher cost buys one step at most.
@@ -83,6 +95,7 @@ impl Congestion {
         let ssthresh = match &mut self.algorithm {
             Algorithm::Reno => self.cwnd / 2,
             Algorithm::Cubic(cubic) => cubic.reduce(self.cwnd),
+            Algorithm::Bbr(bbr) => return bbr.save(self.cwnd),
         };
         self.ssthresh = ssthresh.max(2);
     }
@@ -90,17 +103,21 @@ impl Congestion {
     /// Starts again from one segment, after a retransmission timeout.
     pub fn collapse(&mut self) {
         (self.cwnd, self.credit) = (1, 0);
-        if let Algorithm::Cubic(cubic) = &mut self.algorithm {
-            *cubic = Cubic::default();
+        match &mut self.algorithm {
+            Algorithm::Reno => {}
+            Algorithm::Cubic(cubic) => *cubic = Cubic::default(),
+            Algorithm::Bbr(bbr) => bbr.on_timeout(),
         }
     }
 
-    /// Halves `cwnd` for each RTO that the sender was idle (RFC 2861).
-    pub fn resume(&mut self, idle: Span, rto: Span) {
-        if let Algorithm::Cubic(cubic) = &mut self.algorithm {
-            cubic.skip(idle);
+    /// Halves `cwnd` for each RTO that the sender was idle (RFC 2861), if it `starts_slowly`.
+    pub fn resume(&mut self, idle: Span, rto: Span, starts_slowly: bool) {
+        match &mut self.algorithm {
+            Algorithm::Reno => {}
+            Algorithm::Cubic(cubic) => cubic.skip(idle),
+            Algorithm::Bbr(bbr) => return bbr.on_restart(),
         }
-        if idle > rto && self.cwnd > INITIAL_CWND {
+        if starts_slowly && idle > rto && self.cwnd > INITIAL_CWND {
             let halvings = (idle.as_nanos() / rto.as_nanos()).min(31);
             self.ssthresh = self.ssthresh.max(self.cwnd * 3 / 4);
             self.cwnd = (self.cwnd >> halvings).max(INITIAL_CWND);

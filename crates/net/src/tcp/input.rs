@@ -88,7 +88,7 @@ impl Connection {
             self.recovery.rtt.sample(sample);
         }
         self.pending.syn = false;
-        self.sender.tune(self.recovery.congestion.cwnd);
+        self.sender.tune(self.recovery.congestion.cwnd, context.options);
         self.timers.hear(context.now);
         self.on_progress(context.now);
         self.enter(context, State::Established);
@@ -182,7 +182,7 @@ impl Connection {
             return;
         }
         self.on_progress(context.now);
-        self.sender.tune(self.recovery.congestion.cwnd);
+        self.sender.tune(self.recovery.congestion.cwnd, context.options);
         match self.state {
             _ if !self.sender.fin_is_acknowledged() => {}
             State::FinWait1 => self.enter(context, State::FinWait2),

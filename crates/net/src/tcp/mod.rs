@@ -10,13 +10,16 @@
 //! Names are those of the RFCs, or else of Linux. `cwnd` and `ssthresh` count segments, as on Linux.
 //! [`recovery`] explains what happens after a loss.
 
+mod bbr;
 mod congestion;
 mod cubic;
 mod delayed_ack;
 mod input;
 mod invariants;
 mod output;
+mod pacing;
 mod paws;
+mod rate;
 mod receiver;
 mod recovery;
 mod rtt;
@@ -31,6 +34,7 @@ use tidelock_protocol::{Instant, Span};
 use self::delayed_ack::DelayedAck;
 pub use self::input::Disposition;
 pub use self::output::Transmission;
+use self::pacing::Pacer;
 use self::paws::TsRecent;
 use self::receiver::Receiver;
 use self::recovery::Recovery;
@@ -100,6 +104,7 @@ pub struct Connection {
     receiver: Receiver,
     delayed_ack: DelayedAck,
     timers: Timers,
+    pacer: Pacer,
     pending: PendingSegments,
     counters: Counters,
     /// The most data in a segment that we told the peer to send.
@@ -127,6 +132,7 @@ impl Connection {
             receiver: Receiver::new(first_position(0), options),
             delayed_ack: DelayedAck::new(now),
             timers: Timers::new(now),
+            pacer: Pacer::default(),
             pending: PendingSegments { syn: true, probe: false },
             counters: Counters::default(),
             advmss: mss,

@@ -73,8 +73,9 @@ impl Connection {
                 self.arm_rto(context.now);
             }
         } else {
-            self.send_new(context.now, range, room_bytes > SACK_OPTION_BYTES);
+            self.send_new(context, range, room_bytes > SACK_OPTION_BYTES);
         }
+        self.pace(context.now, context.options, bytes);
         self.sender.loss_probe = false;
         self.sender.last_sent = context.now;
         Some(Transmission { segment, payload, is_retransmission })
@@ -87,7 +88,8 @@ impl Connection {
         if is_all_sent && scoreboard.lost() == 0 && !probing {
             return None;
         }
-        if self.is_opening() || self.is_over() || !(probing || self.recovery.cwnd_is_open()) {
+        let may_send = self.recovery.cwnd_is_open() && !self.pacer.is_holding;
+        if self.is_opening() || self.is_over() || !(probing || may_send) {
             return None;
         }
         let option_bytes = if self.receiver.has_blocks() { SACK_OPTION_BYTES } else { 0 };
@@ -108,11 +110,15 @@ impl Connection {
         }
     }
 
-    fn send_new(&mut self, now: Instant, range: Range<u64>, is_short: bool) {
-        let was_idle = self.sender.flight().is_empty();
+    fn send_new(&mut self, context: &TcpContext, range: Range<u64>, is_short: bool) {
+        let (now, was_idle) = (context.now, self.sender.flight().is_empty());
         if was_idle {
             let rto = self.recovery.rtt.rto(0);
-            self.recovery.congestion.resume(now - self.sender.last_sent, rto);
+            self.recovery.congestion.resume(
+                now - self.sender.last_sent,
+                rto,
+                context.options.starts_slowly_after_idle,
+            );
         }
         self.sender.snd_nxt = range.end;
         if is_short {

@@ -10,8 +10,6 @@ use crate::collections::{Buffer, Pool, Ranges};
 use crate::wire::{MAX_SACK_BLOCKS, Segment};
 use crate::{Error, Fault, Options};
 
-/// The last value of Linux's `tcp_rmem`.
-const MAX_BUFFER_BYTES: u32 = 6 << 20;
 /// No segment is longer, even on `lo`.
 const MAX_SEGMENT_BYTES: u32 = 64 << 10;
 
@@ -71,7 +69,7 @@ impl Receiver {
     pub fn new(first: u64, options: &Options) -> Self {
         let widest = options
             .receive_buffer_bytes
-            .unwrap_or(MAX_BUFFER_BYTES.max(options.initial_receive_buffer_bytes));
+            .unwrap_or(options.max_receive_buffer_bytes.max(options.initial_receive_buffer_bytes));
         let mut receiver = Self {
             buffer: Buffer::starting_at(first),
             first,
@@ -201,7 +199,7 @@ impl Receiver {
 
     pub fn capacity_bytes(&self, options: &Options) -> u32 {
         // The window must stay open by more than a step until the mark is reached.
-        let mark = options.receive_low_water_bytes.min(MAX_BUFFER_BYTES / 2);
+        let mark = options.receive_low_water_bytes.min(options.max_receive_buffer_bytes / 2);
         let for_low_water = (2 * mark).max((mark + mark.min(MAX_SEGMENT_BYTES)).div_ceil(3) * 4);
         options.receive_buffer_bytes.unwrap_or(self.tuning.buffer_bytes.max(for_low_water))
     }
@@ -293,7 +291,7 @@ impl Receiver {
 
     /// Offers twice what was read in the last round, and more while that is rising, as the
     /// sender may be in slow start.
-    pub fn tune(&mut self, now: Instant, rcv_mss: u32) {
+    pub fn tune(&mut self, now: Instant, rcv_mss: u32, options: &Options) {
         let tuning = &mut self.tuning;
         let (since, read_then) = tuning.round;
         if tuning.rtt.is_none_or(|rtt| now - since < rtt) {
@@ -305,7 +303,7 @@ impl Receiver {
         if read > before {
             let window = 2 * read + 16 * u64::from(rcv_mss);
             let window = window + 2 * window * (read - before) / before;
-            let wanted = (window / 3 * 4).min(MAX_BUFFER_BYTES.into()) as u32;
+            let wanted = (window / 3 * 4).min(options.max_receive_buffer_bytes.into()) as u32;
             tuning.buffer_bytes = tuning.buffer_bytes.max(wanted);
             tuning.max_read_bytes = read as u32;
         }

@@ -34,6 +34,7 @@ use core::ops::Range;
 
 use tidelock_protocol::{Instant, Span};
 
+use super::bbr::Feedback;
 use super::congestion::Congestion;
 use super::rtt::RttEstimator;
 use super::scoreboard::{AckInfo, Scoreboard};
@@ -112,12 +113,12 @@ impl Recovery {
             self.delivery_rate.begin_round(now, segment.end);
         }
         self.scoreboard.send(now, segment);
-        self.count_transmission(flight);
+        self.count_transmission(now, flight);
     }
 
     pub fn on_resend(&mut self, now: Instant, end: u64, flight: Range<u64>) {
         self.scoreboard.resend(now, end);
-        self.count_transmission(flight);
+        self.count_transmission(now, flight);
         if self.ca_state != CaState::Open {
             self.episode.undo_retrans += 1;
             if !core::mem::replace(&mut self.episode.has_retransmitted, true) {
@@ -126,7 +127,10 @@ impl Recovery {
         }
     }
 
-    fn count_transmission(&mut self, flight: Range<u64>) {
+    fn count_transmission(&mut self, now: Instant, flight: Range<u64>) {
+        if let Some(bbr) = self.congestion.bbr_mut() {
+            bbr.sampler.on_send(now, self.scoreboard.outstanding() == 1);
+        }
         self.episode.prr_out = self.episode.prr_out.saturating_add(1);
         let (in_flight, filled) = (self.scoreboard.in_flight(), !self.cwnd_is_open());
         let is_higher = !self.usage.filled && in_flight > self.usage.max_in_flight;
@@ -162,14 +166,27 @@ impl Recovery {
             self.check_echo(segment);
         }
         if self.ca_state != CaState::Open && flight.start >= self.episode.flight.end {
-            if self.ca_state == CaState::Recovery {
+            if self.is_reducing() {
                 self.congestion.cwnd = self.congestion.ssthresh;
             }
             self.ca_state = CaState::Open;
         }
         let lost_before = self.scoreboard.lost();
         self.detect_losses(now, flight);
-        if self.ca_state == CaState::Recovery {
+        let cwnd = self.congestion.cwnd;
+        if let Some(bbr) = self.congestion.bbr_mut() {
+            let feedback = Feedback {
+                now,
+                delivered: ack.delivered,
+                lost: self.scoreboard.lost().saturating_sub(lost_before),
+                in_flight: self.scoreboard.in_flight(),
+                rtt: ack.rtt,
+                latest_sent: self.scoreboard.latest_delivered_sent_at(),
+                is_recovering: self.ca_state == CaState::Recovery,
+                is_open: self.ca_state == CaState::Open,
+            };
+            self.congestion.cwnd = bbr.on_ack(&feedback, cwnd);
+        } else if self.is_reducing() {
             self.reduce_proportionally(
                 ack.delivered,
                 advanced && self.scoreboard.lost() == lost_before,
@@ -178,6 +195,20 @@ impl Recovery {
             self.congestion.grow(now, ack.delivered, self.rtt.min_rtt());
         }
         ack.rtt.is_some()
+    }
+
+    /// Whether `cwnd` is on its way down to `ssthresh`.
+    fn is_reducing(&self) -> bool {
+        self.ca_state == CaState::Recovery && self.congestion.bbr().is_none()
+    }
+
+    /// The program is about to write, and all that it has written before is sent.
+    pub fn on_empty_queue(&mut self) {
+        let is_app_limited =
+            self.congestion.bbr().is_some() && self.cwnd_is_open() && self.scoreboard.lost() == 0;
+        if let Some(bbr) = self.congestion.bbr_mut().filter(|_| is_app_limited) {
+            bbr.sampler.mark_app_limited(self.scoreboard.in_flight());
+        }
     }
 
     fn is_cwnd_limited(&self) -> bool {
@@ -292,7 +323,7 @@ impl Recovery {
 
     pub fn on_reorder_deadline(&mut self, now: Instant, flight: Range<u64>) {
         self.detect_losses(now, flight);
-        if self.ca_state == CaState::Recovery {
+        if self.is_reducing() {
             self.reduce_proportionally(1, false);
         }
     }

@@ -130,6 +130,10 @@ impl Scoreboard {
         self.rack.reord_seen
     }
 
+    pub fn latest_delivered_sent_at(&self) -> Instant {
+        self.rack.latest.0
+    }
+
     pub fn note_reordering(&mut self) {
         self.rack.reord_seen = self.rack.reord_seen.saturating_add(1);
     }

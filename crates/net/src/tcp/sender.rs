@@ -9,8 +9,6 @@ use super::congestion::INITIAL_CWND;
 use crate::Options;
 use crate::collections::{Buffer, Pool};
 
-/// The last value of Linux's `tcp_wmem`.
-const MAX_BUFFER_BYTES: u64 = 4 << 20;
 /// Linux's `SOCK_MIN_SNDBUF`. When memory is short, it lowers a buffer that the user hasn't set as far as this.
 const MIN_BUFFER_BYTES: u64 = 4608;
 /// What Linux charges a buffer for a segment, beyond its data.
@@ -202,9 +200,9 @@ impl Sender {
     }
 
     /// Makes room for two congestion windows: one in flight, and one to follow during recovery.
-    pub fn tune(&mut self, cwnd: u32) {
+    pub fn tune(&mut self, cwnd: u32, options: &Options) {
         let mss = u64::from(self.path_mss) + SEGMENT_OVERHEAD_BYTES;
-        let wanted = (2 * u64::from(cwnd) * mss).min(MAX_BUFFER_BYTES);
+        let wanted = (2 * u64::from(cwnd) * mss).min(options.max_send_buffer_bytes.into());
         self.tuned_bytes = self.tuned_bytes.max(wanted as u32);
     }
 
@@ -215,7 +213,7 @@ impl Sender {
     /// How much a write may add.
     pub fn room_bytes(&self, options: &Options) -> u64 {
         let free = u64::from(self.capacity_bytes(options)).saturating_sub(self.queued_bytes());
-        match options.unsent_low_water_bytes.map(u64::from) {
+        match options.unsent_mark_bytes().map(u64::from) {
             None => free,
             Some(mark) if self.unsent_bytes() >= mark.max(1) => 0,
             Some(mark) => {
@@ -248,6 +246,6 @@ impl Sender {
     pub fn is_writable(&self, options: &Options) -> bool {
         let is_drained = |mark: u32| 2 * self.unsent_bytes() < mark.max(1).into();
         3 * self.queued_bytes() <= 2 * u64::from(self.capacity_bytes(options))
-            && options.unsent_low_water_bytes.is_none_or(is_drained)
+            && options.unsent_mark_bytes().is_none_or(is_drained)
     }
 }

@@ -85,6 +85,7 @@ impl Connection {
                 .min(self.recovery.deadline())
                 .min(self.delayed_ack.deadline)
                 .min(self.timers.cork)
+                .min(self.pacer.deadline())
                 .min(self.timers.linger),
         }
     }
@@ -117,6 +118,7 @@ impl Connection {
         if self.delayed_ack.deadline <= now {
             self.delayed_ack.on_deadline();
         }
+        self.pacer.is_holding &= now < self.pacer.deadline();
         if self.timers.cork <= now {
             (self.sender.pushed_seq, self.timers.cork) = (self.sender.write_seq, Instant::NEVER);
         }

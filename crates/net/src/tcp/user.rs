@@ -27,6 +27,9 @@ impl Connection {
             State::SynSent | State::SynReceived => return Err(Error::WouldBlock),
             _ => return Err(Error::BrokenPipe),
         }
+        if self.sender.unsent_bytes() == 0 {
+            self.recovery.on_empty_queue();
+        }
         let sender = &mut self.sender;
         let start = sender.write_seq;
         let wanted = sender.room_bytes(context.options).min(length as u64);
@@ -116,7 +119,7 @@ impl Connection {
     fn consume(&mut self, context: &mut TcpContext, position: u64) {
         let mss = self.delayed_ack.rcv_mss;
         self.receiver.consume(context.pool, position);
-        self.receiver.tune(context.now, mss);
+        self.receiver.tune(context.now, mss, context.options);
         let may_receive =
             matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
         if may_receive && self.receiver.window_has_doubled(context.options, mss) {
@@ -269,6 +272,8 @@ impl Connection {
         let rate = &recovery.delivery_rate;
         TcpInfo {
             delivery_bytes_per_second: rate.segments_per_second.saturating_mul(sender.mss().into()),
+            pacing_rate: self.pacing_rate(options).unwrap_or(u64::MAX),
+            max_pacing_rate: options.max_pacing_rate,
             is_app_limited: rate.is_app_limited,
             delivered: rate.delivered.wrapping_add(acknowledged_syn as u32),
             busy: network + rwnd_limited + sndbuf_limited,

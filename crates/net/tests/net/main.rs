@@ -2,6 +2,7 @@
 
 mod aims;
 mod backlogs;
+mod bbr;
 mod datagrams;
 mod dns;
 mod hostile;

@@ -15,7 +15,7 @@ const CODEL: Qdisc = Qdisc::Codel {
 };
 
 /// Host 0 has the queue and the slow link, and each other host sends to it.
-fn bottleneck(queue: Qdisc, receiver: Conditions, senders: &[Conditions]) -> Network {
+pub fn bottleneck(queue: Qdisc, receiver: Conditions, senders: &[Conditions]) -> Network {
     let senders = senders.iter().map(|&link| (link, NetworkPlan::default()));
     let receiver = (receiver, NetworkPlan { queue, ..NetworkPlan::default() });
     Network::with_plans(1, &Vec::from_iter([receiver].into_iter().chain(senders)))
@@ -62,11 +62,15 @@ fn codel_drops_by_its_control_law() {
 }
 
 /// Each sender's goodput in Mbit/s over 50 s, after 10 s, and the first one's mean round trip in ms.
-fn measure(mut network: Network, control: CongestionControl) -> (Vec<f64>, u64) {
-    let options = Options { congestion_control: control, ..Options::default() };
+pub fn measure(network: Network, control: CongestionControl) -> (Vec<f64>, u64) {
+    measure_with(network, |_| Options { congestion_control: control, ..Options::default() })
+}
+
+/// The same, with each sending host's options.
+pub fn measure_with(mut network: Network, options: impl Fn(usize) -> Options) -> (Vec<f64>, u64) {
     let mut flows = Vec::from_iter((1..network.nodes.len()).map(|host| {
         let address = network.v4(0, host as u16);
-        Flow::new(&mut network, [(host, usize::MAX), (0, 0)], address, 128 << 10, options)
+        Flow::new(&mut network, [(host, usize::MAX), (0, 0)], address, 128 << 10, options(host))
     }));
     run_flows(&mut network, &mut flows, at_millis(10_000));
     let before = Vec::from_iter(flows.iter().map(|flow| flow.server.received));

@@ -98,17 +98,19 @@ pub enum CongestionControl {
     #[default]
     Cubic,
     Reno,
+    Bbr,
 }
 
 impl CongestionControl {
     /// In the order in which Linux lists them.
-    pub const ALL: [Self; 2] = [Self::Reno, Self::Cubic];
+    pub const ALL: [Self; 3] = [Self::Reno, Self::Cubic, Self::Bbr];
 
     /// As `TCP_CONGESTION` has it.
     pub const fn name(self) -> &'static str {
         match self {
             Self::Cubic => "cubic",
             Self::Reno => "reno",
+            Self::Bbr => "bbr",
         }
     }
 

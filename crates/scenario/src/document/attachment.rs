@@ -108,6 +108,7 @@ pub enum QueueKind {
 pub enum CongestionControl {
     Cubic,
     Reno,
+    Bbr,
 }
 
 /// A number of packets, or a size with its unit.

@@ -50,6 +50,7 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
             queue: document.setting(entry, |given| given.queue).map_or(Ok(Qdisc::Fair), qdisc)?,
             congestion_control: match document.setting(entry, |given| given.congestion_control) {
                 Some(written::CongestionControl::Reno) => CongestionControl::Reno,
+                Some(written::CongestionControl::Bbr) => CongestionControl::Bbr,
                 Some(written::CongestionControl::Cubic) | None => CongestionControl::Cubic,
             },
         })

@@ -8,7 +8,7 @@ use super::{Level, Rule, Setting, timestamps};
 use super::{bytes_of, configure, flag, number, value_of};
 use crate::prelude::*;
 use crate::socket::transfer::Waiting;
-use crate::socket::tuning::Tunable;
+use crate::socket::tuning::{self, Tunable};
 use crate::socket::{Socket, interfaces, unix};
 use crate::time::Timeval;
 use crate::user::text_of;
@@ -26,7 +26,7 @@ pub static LEVEL: Level = Level {
     missing: table![
         SO_ATTACH_FILTER SO_DETACH_FILTER SO_LOCK_FILTER SO_ATTACH_BPF SO_ATTACH_REUSEPORT_CBPF
         SO_ATTACH_REUSEPORT_EBPF SO_DETACH_REUSEPORT_BPF SO_BPF_EXTENSIONS SO_PEEK_OFF
-        SO_MAX_PACING_RATE SO_TXTIME SO_PASSPIDFD SO_PEERPIDFD SO_PASSRIGHTS
+        SO_TXTIME SO_PASSPIDFD SO_PEERPIDFD SO_PASSRIGHTS
         SO_WIFI_STATUS SO_NOFCS SO_CNX_ADVICE SO_PREFER_BUSY_POLL SO_BUSY_POLL_BUDGET
         SO_NETNS_COOKIE SO_BUF_LOCK SO_RESERVE_MEM SO_TXREHASH SO_RCVMARK SO_RCVPRIORITY SO_INQ
     ],
@@ -75,6 +75,7 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
         SO_ERROR => bytes_of(socket.endpoint.take_error(kernel).map_or(0, Errno::into_raw)),
         SO_ACCEPTCONN => bytes_of(u32::from(socket.endpoint.is_listening(kernel))),
         SO_MEMINFO => memory_info(kernel, socket).as_bytes().to_vec(),
+        SO_MAX_PACING_RATE => bytes_of(max_pacing_rate(kernel, socket)?),
         SO_SNDLOWAT => bytes_of(1_u32),
         // As for a driver that doesn't poll.
         SO_INCOMING_NAPI_ID => bytes_of(0_u32),
@@ -107,7 +108,7 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
             } else {
                 Tunable::MostReceiveBuffer
             };
-            let asked = value_of::<u32>(bytes)?.min(kernel.sockets.tuning.get(most));
+            let asked = value_of::<u32>(bytes)?.min(tuning::get(kernel, most));
             set_buffer(kernel, socket, name, asked);
         }
         SO_SNDBUFFORCE | SO_RCVBUFFORCE => {
@@ -115,6 +116,16 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
             administer(kernel)?;
             let name = if name == SO_SNDBUFFORCE { SO_SNDBUF } else { SO_RCVBUF };
             set_buffer(kernel, socket, name, asked);
+        }
+        SO_MAX_PACING_RATE => {
+            max_pacing_rate(kernel, socket)?;
+            let narrow = value_of::<u32>(bytes)?;
+            let rate = value_of(bytes).unwrap_or(if narrow == u32::MAX {
+                u64::MAX
+            } else {
+                narrow.into()
+            });
+            configure(kernel, socket, |options| options.max_pacing_rate = rate);
         }
         SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW => {
             socket.waiting.set(Waiting { send_timeout: timeout_of(bytes)?, ..waiting });
@@ -158,6 +169,13 @@ fn memory_info(kernel: &Kernel, socket: &Socket) -> [u32; 9] {
     let [sending, queued] =
         if socket.identity.kind == SOCK_STREAM { [0, unsent] } else { [unsent, 0] };
     [unread as u32, queues.receive_capacity, sending, queues.send_capacity, 0, queued, 0, 0, drops]
+}
+
+/// Only TCP is paced.
+fn max_pacing_rate(kernel: &Kernel, socket: &Socket) -> Result<u64> {
+    let id = socket.endpoint.in_stack().filter(|_| socket.identity.protocol == SOL_TCP);
+    let lacking = || Error::unsupported("setsockopt:SO_MAX_PACING_RATE", Errno::ENOPROTOOPT);
+    Ok(kernel.network.stack.options(id.ok_or_else(lacking)?).max_pacing_rate)
 }
 
 /// Linux doubles what is asked for, to allow for its own bookkeeping.

@@ -110,10 +110,6 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
             kernel.network.stack.set_quick_ack(kernel.now, id_of(socket), on);
         }
         TCP_CONGESTION | TCP_ULP if bytes.is_empty() => return Err(Errno::EINVAL.into()),
-        // BBR is a module that isn't loaded, and only for an administrator would Linux load it.
-        TCP_CONGESTION if text_of(bytes) == b"bbr" && super::administer(kernel).is_ok() => {
-            return Err(Error::unsupported("setsockopt:TCP_CONGESTION", Errno::ENOENT));
-        }
         TCP_CONGESTION => {
             let control = CongestionControl::named(text_of(bytes)).ok_or(Errno::ENOENT)?;
             super::configure(kernel, socket, |options| options.congestion_control = control);

@@ -1,0 +1,58 @@
+//! BBR and pacing, against what Linux does on the same paths (journal/tcp-tuning.md).
+
+use tidelock_net::Options;
+use tidelock_protocol::world::network::CongestionControl::{Bbr, Cubic};
+use tidelock_protocol::world::network::{Qdisc, QueueLimit};
+use tidelock_protocol::world::{Chance, Conditions};
+
+use crate::queues::{bottleneck, measure, measure_with};
+use crate::support::{Network, link};
+
+/// 10 Mbit/s and a round trip of 40 ms, which hold 33 segments.
+fn path(queue_packets: u32, loss_percent: u32, senders: usize) -> Network {
+    let narrow = Conditions { loss: Chance(loss_percent * 10_000_000), ..link(10, 10) };
+    let queue = Qdisc::Fifo(QueueLimit::Packets(queue_packets));
+    bottleneck(queue, narrow, &vec![link(10, 1000); senders])
+}
+
+fn against_cubic(queue_packets: u32) -> Vec<f64> {
+    let options =
+        |host| Options { congestion_control: [Bbr, Cubic][host - 1], ..Options::default() };
+    measure_with(path(queue_packets, 0, 2), options).0
+}
+
+#[test]
+fn bbr_fills_a_path_and_leaves_a_long_queue_empty() {
+    let (rates, rtt_ms) = measure(path(300, 0, 1), Bbr);
+    assert!((9.2..9.7).contains(&rates[0]) && rtt_ms < 60, "{rates:?} {rtt_ms}");
+}
+
+#[test]
+fn random_loss_hardly_slows_bbr() {
+    for (loss_percent, cubic) in [(1, 2.4..3.4), (5, 0.8..1.4)] {
+        let rate = |control| measure(path(300, loss_percent, 1), control).0[0];
+        assert!(rate(Bbr) > 8.8 && cubic.contains(&rate(Cubic)), "{loss_percent}%");
+    }
+}
+
+#[test]
+fn flows_of_bbr_share_a_queue() {
+    let (rates, _) = measure(path(300, 0, 3), Bbr);
+    assert!(rates.iter().all(|rate| (2.7..3.6).contains(rate)), "{rates:?}");
+}
+
+#[test]
+fn bbr_starves_cubic_in_a_short_queue_and_yields_in_a_long_one() {
+    let (short, long) = (against_cubic(15), against_cubic(300));
+    assert!(short[0] > 8.0 && (2.3..4.0).contains(&long[0]), "{short:?} {long:?}");
+}
+
+#[test]
+fn no_flow_exceeds_its_pacing_rate() {
+    for congestion_control in [Bbr, Cubic] {
+        let options =
+            |_| Options { congestion_control, max_pacing_rate: 250_000, ..Options::default() };
+        let (rates, rtt_ms) = measure_with(path(300, 0, 1), options);
+        assert!((1.9..2.01).contains(&rates[0]) && rtt_ms < 45, "{rates:?} {rtt_ms}");
+    }
+}

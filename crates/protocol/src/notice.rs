@@ -64,6 +64,8 @@ pub enum Notice<'a> {
     },
     /// A program has given the sender's `eth0` this address, or has taken it away.
     Claim { address: core::net::IpAddr, is_held: bool },
+    /// As `Moved`, and the sender is now `behind` that NAT, or none.
+    Roamed { address: u32, behind: Option<crate::HostId> },
 }
 
 /// Why a run ends before its stop time.

@@ -60,6 +60,8 @@ impl HostInstance {
 
 pub struct Hosts {
     pub all: Vec<HostInstance>,
+    /// The graph's bottlenecks, whose ids follow those of `all`. No list of hosts names one.
+    pub edges: Vec<crate::network::Edge>,
     /// The ids that each name of a host or a group stands for, by that name in lower case.
     named: HashMap<String, Range<u32>>,
     /// How the hosts' texts are read.
@@ -80,8 +82,14 @@ impl Hosts {
             Some(false) => Syntax::Plain,
             _ => Syntax::Arithmetic,
         };
-        let mut hosts =
-            Self { all: Vec::new(), named: HashMap::new(), syntax, seed: 0, map: Map::default() };
+        let mut hosts = Self {
+            all: Vec::new(),
+            edges: Vec::new(),
+            named: HashMap::new(),
+            syntax,
+            seed: 0,
+            map: Map::default(),
+        };
         for (entry, (key, written)) in entries {
             check_entry(document, key, written)?;
             hosts.add(entry, key, written.count)?;

@@ -235,9 +235,9 @@ impl Scenario {
             composer::fill_in(&mut document)?;
             document.add_routers();
             let map = Map::read(&document, &mut read_and_keep)?;
-            let hosts = Hosts::draw(&document, map, seed.unwrap_or(document.general.seed))?;
+            let mut hosts = Hosts::draw(&document, map, seed.unwrap_or(document.general.seed))?;
             let filled = parameters::filled(&text);
-            let network = Network::read(&document, &hosts, &filled, &mut read_and_keep)?;
+            let network = Network::read(&document, &mut hosts, &filled, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;
             allowances::validate(&document)?;

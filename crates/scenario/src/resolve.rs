@@ -78,6 +78,7 @@ pub fn resolve(
     let quotes = scenario.quoted_reports();
     let cues = crate::reports::cues(quotes.iter().map(String::as_str));
     builder.set_zone_and_cues(dns::zone(document, hosts, &entries)?, &cues);
+    builder.set_first_edges(&network.first_edges);
     builder.set_lossless_until(document.general.bootstrap_end_time.instant());
     if document.general.faults_after.is_some() {
         let has_quiet_period = document.general.quiet_period.0 > 0;
@@ -90,6 +91,7 @@ pub fn resolve(
     let file_patterns = faults::file_patterns(document);
     let mut absences = scenario.absences(seed)?;
     let mut spares = faults::spare_addresses(document, hosts, scenario.renewing_hosts(seed)?)?;
+    let mut elsewhere = faults::addresses_elsewhere(document, hosts, &spares);
     for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
         let HostEvents { timed, triggered, watches, foreign, rollouts, .. } = events;
         let mut plan = HostPlan {
@@ -102,13 +104,14 @@ pub fn resolve(
             calm_from: document.general.calm_from.map(|from| from.instant()),
             ..resolver.plan(id, host)?
         };
-        (plan.network, plan.fork) = (network.plans[id.index()], fork);
+        (plan.network, plan.fork) = (network.plans[id.index()].clone(), fork);
         roster.iter().for_each(|roster| orders::prepare(roster, &mut plan));
         plan.foreign_faults.extend(foreign);
         plan.fault_files.extend(file_patterns.iter().map(|(&key, patterns)| {
             (key, patterns.0.iter().map(|pattern| files::absolute(pattern, host)).collect())
         }));
         plan.absences = std::mem::take(&mut absences[id.index()]);
+        plan.network.addresses_elsewhere = elsewhere.remove(&id).unwrap_or_default();
         plan.spare_addresses = spares.remove(&id).unwrap_or_default();
         scenario.lifecycles.add_to(
             id,
@@ -129,6 +132,27 @@ pub fn resolve(
         });
     }
 
+    for (id, edge) in (hosts.all.len() as u32..).map(HostId).zip(&hosts.edges) {
+        let plan = HostPlan {
+            name: edge.name.clone(),
+            working_directory: format!("{HOSTS_FOLDER}/{}", edge.name),
+            network: edge.plan.clone(),
+            reseeds: reseeds.clone(),
+            fork,
+            cpus: 1,
+            cpu_speed: DEFAULT_CPU_SPEED,
+            cpu_budget: Span::MAX,
+            first_pid: DEFAULT_FIRST_PID,
+            ..HostPlan::default()
+        };
+        let timeline = &timelines.of(id, edge.normal);
+        builder.add_host(HostEntry {
+            plan: &plan,
+            address: edge.address,
+            node: edge.node,
+            timeline,
+        });
+    }
     scenario.new_links(seed)?.inspect(|links| builder.redraw_links(links));
 
     let of_host = |host: &HostInstance| {
@@ -136,7 +160,12 @@ pub fn resolve(
     };
     Ok(Resolved {
         table: builder.build(),
-        expected_final_states: hosts.all.iter().map(of_host).collect(),
+        expected_final_states: hosts
+            .all
+            .iter()
+            .map(of_host)
+            .chain(hosts.edges.iter().map(|_| Vec::new()))
+            .collect(),
         faults: drawn.into_iter().map(|fault| fault.value).collect(),
         listed_faults,
         with_test_commands: resolver.with_test_commands,
@@ -148,7 +177,11 @@ pub fn resolve(
 pub fn normal_links(scenario: &Scenario, seed: u64) -> Vec<Conditions> {
     let look = &mut |_: &str| Found::Nothing;
     let resolver = Resolver { seed, ..Resolver::new(scenario, seed, look) };
-    (0..).zip(&scenario.hosts.all).map(|(id, host)| resolver.conditions(HostId(id), host)).collect()
+    (0..)
+        .zip(&scenario.hosts.all)
+        .map(|(id, host)| resolver.conditions(HostId(id), host))
+        .chain(scenario.hosts.edges.iter().map(|edge| edge.normal))
+        .collect()
 }
 
 /// Whether a check or a sign of readiness needs what Antithesis's SDK says on `host`.

@@ -31,7 +31,7 @@ pub fn end(kernel: &mut Kernel) {
 /// The host has begun to answer for `address`, or has ceased to. The world knows of the host's own addresses.
 pub fn claim(kernel: &mut Kernel, address: IpAddr, is_held: bool) {
     if kernel.world.host_at(address) != Some(kernel.host) {
-        for neighbour in kernel.world.neighbours(kernel.host) {
+        for neighbour in kernel.network.neighbours() {
             notice::send(kernel, neighbour, Notice::Claim { address, is_held });
         }
     }

@@ -24,7 +24,7 @@ pub struct Faults {
     /// The faults that have begun, and have met no [target](targets) yet.
     pub awaiting_targets: Vec<HostFault>,
     /// How often the host has taken another address.
-    moves: usize,
+    pub(super) moves: usize,
     /// When a crash last took its power.
     pub silent_since: Instant,
     /// Its neighbours have been told of an [`absence`], and not of its end.
@@ -232,6 +232,10 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
             }
         }
         HostFault::Crash => crash(kernel, cue, until),
+        HostFault::Roam { to, gap } => match super::roaming::roam(kernel, to, gap) {
+            Some(text) => record(kernel, &text),
+            None => on_miss(kernel, strike),
+        },
         HostFault::Wipe { files } => {
             crash(kernel, cue, until);
             wipe(kernel, strike, files);
@@ -397,7 +401,11 @@ pub fn lose_disk(kernel: &mut Kernel) {
 }
 
 pub fn next_address(kernel: &Kernel) -> Option<Ipv4Addr> {
-    kernel.plan.spare_addresses.iter().copied().cycle().nth(kernel.supervisor.faults.moves)
+    super::roaming::address_for(
+        kernel,
+        kernel.supervisor.faults.moves,
+        kernel.network.gateway_of(kernel.host),
+    )
 }
 
 pub fn move_to(kernel: &mut Kernel, address: Ipv4Addr) {

@@ -33,6 +33,7 @@ mod memory;
 pub mod notice;
 pub mod orders;
 mod readiness;
+mod roaming;
 mod scrapes;
 mod sequel;
 mod servers;

@@ -78,6 +78,14 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
         Notice::Moved { address } => {
             return kernel.network.follow_move(kernel.now, source, address.into());
         }
+        Notice::Roamed { address, behind } => {
+            return kernel.network.follow_roaming(
+                (kernel.now, kernel.now),
+                source,
+                address.into(),
+                behind,
+            );
+        }
         Notice::Claim { address, is_held } => {
             return kernel.network.follow_claim(source, address, is_held);
         }

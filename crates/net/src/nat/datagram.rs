@@ -23,7 +23,7 @@ pub enum Role {
     Tcp(Flags),
     EchoRequest,
     EchoReply,
-    /// An ICMP error about a UDP datagram. Its flow is that of an answer to the datagram.
+    /// An ICMP error about a packet, from whichever router. Its flow is that of an answer to that packet.
     Error,
 }
 
@@ -40,7 +40,7 @@ impl Flow {
             other if other != icmp.protocol => return None,
             _ if kind == icmp.echo_request => (Role::EchoRequest, [identifier, 0]),
             _ if kind == icmp.echo_reply => (Role::EchoReply, [0, identifier]),
-            _ if kind == icmp.port_unreachable => return Self::of_error(header, body),
+            _ if icmp.error(kind).is_some() => return Self::of_error(header, body),
             _ => return None,
         };
         Some(Self {
@@ -53,19 +53,35 @@ impl Flow {
 
     fn of_error(header: &IpHeader, quoted: &[u8]) -> Option<Self> {
         let (cause, payload) = IpHeader::parse(quoted)?;
-        let is_answer = (cause.source, cause.destination) == (header.destination, header.source);
-        if !is_answer || cause.protocol != wire::UDP || cause.fragment.is_some() {
-            return None;
-        }
-        let Self { protocol, source, destination, .. } = Self::of(&cause, payload)?;
+        let is_first = cause.fragment.is_none_or(|fragment| fragment.offset_bytes == 0);
+        let fields = payload.first_chunk::<DATAGRAM_HEADER_BYTES>().filter(|_| is_first)?;
+        // A quoted segment may end before its header does, and an error is never about another.
+        let ports = match cause.protocol {
+            _ if cause.source != header.destination => return None,
+            wire::TCP | wire::UDP => [u16_at(fields, 0), u16_at(fields, 2)],
+            _ if fields[..2] == version_of(cause.source).echo_request => {
+                [u16_at(fields, ECHO_IDENTIFIER), 0]
+            }
+            _ => return None,
+        };
+        let (source, destination) =
+            (SocketAddr::new(cause.source, ports[0]), SocketAddr::new(cause.destination, ports[1]));
+        let protocol = cause.protocol;
         Some(Self { protocol, source: destination, destination: source, role: Role::Error })
     }
 
     /// Makes `packet` the datagram that this flow was read from, with the ends that the flow now has.
     pub fn rewrite(&self, header: IpHeader, payload: &[u8], packet: &mut Vec<u8>) {
         let Self { source, destination, .. } = *self;
-        IpHeader { source: source.ip(), destination: destination.ip(), ..header }
-            .emit(packet, payload.len());
+        // An error from a router outside keeps that router's address.
+        let is_same_source = self.role == Role::Error
+            && Self::of(&header, payload).is_some_and(|old| old.source == source);
+        IpHeader {
+            source: if is_same_source { header.source } else { source.ip() },
+            destination: destination.ip(),
+            ..header
+        }
+        .emit(packet, payload.len());
         packet.extend_from_slice(payload);
         let payload = &mut packet[header.bytes()..];
         match self.role {
@@ -93,7 +109,9 @@ fn put_udp_ports(payload: &mut [u8], source: SocketAddr, destination: SocketAddr
 
 /// The header is changed in place, because its length is that of the datagram before it was cut short.
 fn rewrite_quoted(quoted: &mut [u8], source: SocketAddr, destination: SocketAddr) {
-    let header_bytes = IpHeader::bytes_towards(source.ip());
+    let Some((header, _)) = IpHeader::parse(quoted) else { return };
+    let start =
+        if source.is_ipv4() { usize::from(quoted[0] & 0xf).max(5) * 4 } else { header.bytes() };
     match (source.ip(), destination.ip()) {
         (IpAddr::V4(source), IpAddr::V4(destination)) => {
             put(quoted, 12, source.octets());
@@ -105,6 +123,10 @@ fn rewrite_quoted(quoted: &mut [u8], source: SocketAddr, destination: SocketAddr
         }
         _ => unreachable!("a packet's addresses are of one family"),
     }
-    put_udp_ports(&mut quoted[header_bytes..], source, destination);
+    match header.protocol {
+        wire::UDP => put_udp_ports(&mut quoted[start..], source, destination),
+        wire::TCP => put_ports(&mut quoted[start..], source, destination),
+        _ => put(&mut quoted[start..], ECHO_IDENTIFIER, source.port().to_be_bytes()),
+    }
     wire::fill_checksums(quoted);
 }

@@ -5,17 +5,27 @@
 //! It treats IPv6 as it does IPv4, so that a program can't get around it by changing family.
 
 mod datagram;
+mod firewall;
+mod forwards;
+mod nat_pmp;
+mod services;
 mod table;
+mod upnp;
 
 use alloc::vec::Vec;
-use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::random::Random;
-use tidelock_protocol::world::network::NatPlan;
+use tidelock_protocol::world::ipv6_for;
+use tidelock_protocol::world::network::{ForwardedPort, NatPlan};
 
 use self::datagram::{Flow, Role};
+pub use self::firewall::Firewall;
+use self::forwards::Forward;
+use self::services::Services;
 use self::table::Table;
+pub use self::upnp::SSDP_GROUP;
 use crate::stack::Reassembly;
 use crate::wire::IpHeader;
 
@@ -23,6 +33,7 @@ pub struct Nat {
     plan: NatPlan,
     external: (Ipv4Addr, Ipv6Addr),
     table: Table,
+    services: Services,
     /// Only the first fragment has ports, so packets are made whole first, as Linux does.
     reassembly: Reassembly,
     packet: Vec<u8>,
@@ -30,7 +41,7 @@ pub struct Nat {
 
 /// What becomes of a packet. One that is passed or rejected is whole, and may exceed the MTU.
 pub enum Translation<'a> {
-    /// It is to be sent on, or is a ping for the NAT itself.
+    /// It is to be sent on, or is for the NAT itself.
     Pass(&'a [u8]),
     /// It is a fragment, and others have yet to come.
     Incomplete,
@@ -40,33 +51,58 @@ pub enum Translation<'a> {
 }
 
 impl Nat {
-    /// `random` chooses ports.
-    pub fn new(plan: NatPlan, v4: Ipv4Addr, v6: Ipv6Addr, random: Random) -> Self {
+    /// Each of the `forwarded` ports comes with its host's address. `random` chooses ports.
+    pub fn new(
+        plan: NatPlan,
+        address: Ipv4Addr,
+        forwarded: Vec<(ForwardedPort, Ipv4Addr)>,
+        random: Random,
+    ) -> Self {
+        let mut table = Table::new(plan, random);
+        for (ForwardedPort { protocol, port, to_port, .. }, to) in forwarded {
+            let (to, description) = (SocketAddrV4::new(to, to_port), Default::default());
+            let forward = Forward { to, expires: Instant::NEVER, is_fixed: true, description };
+            table.forwards.insert((protocol, port), forward);
+        }
         Self {
             plan,
-            external: (v4, v6),
-            table: Table::new(plan, random),
+            external: (address, ipv6_for(address)),
+            table,
+            services: Services::default(),
             reassembly: Reassembly::default(),
             packet: Vec::new(),
         }
     }
 
-    /// Forgets every mapping.
-    pub fn crash(&mut self) {
+    /// Forgets every mapping, and all that its hosts have asked for.
+    pub fn crash(&mut self, now: Instant) {
         self.table.clear();
+        self.table.forwards.delete(|_, _| true);
+        self.services = Services::since(now);
         self.reassembly = Reassembly::default();
+    }
+
+    /// Its line has got another address, which ends every mapping.
+    pub fn readdress(&mut self, address: Ipv4Addr) {
+        self.external = (address, ipv6_for(address));
+        self.table.clear();
+    }
+
+    pub fn follow_move(&mut self, old: Ipv4Addr, new: Ipv4Addr) {
+        self.table.forwards.follow_move(old, new);
     }
 
     pub fn is_external(&self, address: IpAddr) -> bool {
         address == self.external.0 || address == self.external.1
     }
 
-    /// Any bytes at all are safe. `now` never goes back.
+    /// A packet from inside comes with the `inner` address under which its sender knows the NAT. Any bytes at all
+    /// are safe. `now` never goes back.
     #[inline(never)]
     pub fn translate(
         &mut self,
         now: Instant,
-        is_from_inside: bool,
+        inner: Option<Ipv4Addr>,
         packet: &[u8],
     ) -> Translation<'_> {
         let Some((mut header, mut payload)) = IpHeader::parse(packet) else {
@@ -83,6 +119,13 @@ impl Nat {
         let Some(flow) = Flow::of(&header, payload) else { return Translation::Drop };
         header.emit(&mut self.packet, payload.len());
         self.packet.extend_from_slice(payload);
+        let is_from_inside = inner.is_some();
+        if let Some(inner) =
+            inner.filter(|&inner| header.destination == inner || header.destination.is_multicast())
+        {
+            self.services.wanted_at.push(inner);
+            return Translation::Pass(&self.packet);
+        }
         if flow.role == Role::EchoRequest && self.is_external(header.destination) {
             return Translation::Pass(&self.packet);
         }

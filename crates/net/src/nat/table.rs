@@ -4,7 +4,7 @@
 //! them does. There is no timer. What has expired is ignored, and swept away now and then.
 
 use alloc::collections::BTreeMap;
-use core::net::{Ipv4Addr, SocketAddr};
+use core::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use core::ops::RangeInclusive;
 
 use tidelock_protocol::random::Random;
@@ -12,6 +12,7 @@ use tidelock_protocol::world::network::{Dependence, NatPlan, PortAssignment};
 use tidelock_protocol::{Instant, Span};
 
 use super::datagram::{Flow, Role};
+use super::forwards::Forwards;
 use crate::wire::Flags;
 
 const PORTS: RangeInclusive<u16> = 1024..=u16::MAX;
@@ -58,6 +59,7 @@ const OUT: usize = 0;
 const IN: usize = 1;
 
 pub struct Table {
+    pub forwards: Forwards,
     plan: NatPlan,
     mappings: BTreeMap<ExternalPort, Mapping>,
     ports: BTreeMap<Key, ExternalPort>,
@@ -68,18 +70,30 @@ pub struct Table {
 
 impl Table {
     pub fn new(plan: NatPlan, random: Random) -> Self {
-        let (mappings, ports) = Default::default();
-        Self { plan, mappings, ports, random, last_port: None, next_sweep: Instant::ZERO }
+        let (forwards, mappings, ports) = Default::default();
+        Self { forwards, plan, mappings, ports, random, last_port: None, next_sweep: Instant::ZERO }
     }
 
+    /// Forgets the mappings, and keeps the forwarded ports.
     pub fn clear(&mut self) {
-        *self = Self::new(self.plan, self.random.clone());
+        let forwards = core::mem::take(&mut self.forwards);
+        *self = Self { forwards, ..Self::new(self.plan, self.random.clone()) };
+    }
+
+    /// Whether an external port can be forwarded `to` that endpoint, without taking it from another.
+    pub fn is_free_for(&self, now: Instant, (protocol, port): (u8, u16), to: SocketAddrV4) -> bool {
+        let mapping = self.mappings.get(&ExternalPort { protocol, is_ipv6: false, port });
+        self.forwards.get(now, (protocol, port)).is_none_or(|forward| forward.to == to)
+            && mapping.is_none_or(|it| !it.is_alive(now) || it.key.internal == SocketAddr::V4(to))
     }
 
     /// The external port for a packet that goes out, unless it must be dropped.
     pub fn outbound(&mut self, now: Instant, flow: &Flow) -> Option<u16> {
         self.sweep(now);
         let Flow { protocol, source: internal, destination: remote, role } = *flow;
+        if let Some(port) = self.forwards.outbound(now, protocol, internal) {
+            return Some(port);
+        }
         let key = Key { protocol, internal, remote: part_of(remote, self.plan.mapping) };
         let may_begin = match role {
             Role::Udp | Role::EchoRequest => true,
@@ -106,6 +120,9 @@ impl Table {
     /// The internal endpoint for a packet that comes in, unless it is filtered.
     pub fn inbound(&mut self, now: Instant, flow: &Flow) -> Option<SocketAddr> {
         let Flow { protocol, source: remote, destination: external, role } = *flow;
+        if let Some(internal) = self.forwards.inbound(now, protocol, external) {
+            return Some(internal);
+        }
         let port = ExternalPort { protocol, is_ipv6: external.is_ipv6(), port: external.port() };
         let mapping = self.mappings.get_mut(&port)?;
         if let Some(session) = mapping.sessions.get_mut(&remote).filter(|it| it.expires > now) {
@@ -133,6 +150,7 @@ impl Table {
         // The next search goes on from the last port that was tried, even if that one was taken.
         let external = (preserved.into_iter().chain(in_turn))
             .inspect(|&port| self.last_port = Some(port))
+            .filter(|&port| self.forwards.get(now, (protocol, port)).is_none())
             .map(|port| ExternalPort { protocol, is_ipv6: internal.is_ipv6(), port })
             .find(|port| self.mappings.get(port).is_none_or(|mapping| !mapping.is_alive(now)))?;
         if let Some(expired) =

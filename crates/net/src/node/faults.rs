@@ -79,12 +79,11 @@ impl Node<'_> {
         let Some(owner) = self.world.host_at(address).filter(|&owner| owner != self.host) else {
             return false;
         };
-        let gateway = |host| self.world.gateway(host);
+        let gateway = |host| self.gateway_of(host);
         let each = (peers.first..peers.end.min(self.world.host_count() as u32)).map(HostId);
         let hidden = each.filter(|&peer| !network::is_one_hop([self.host, peer], gateway));
         let mut fronts = hidden.flat_map(|peer| successors(Some(peer), |&host| gateway(host)));
-        peers.contains(owner)
-            || self.world.has_hosts_behind_nats() && fronts.any(|front| front == owner)
+        peers.contains(owner) || self.has_hosts_behind_nats() && fronts.any(|front| front == owner)
     }
 
     fn is_aimed_at(&self, rule: &Rule, flow: &Flow) -> bool {

@@ -10,6 +10,7 @@ use tidelock_protocol::world::strike::Direction;
 use tidelock_protocol::{HostId, Instant};
 
 use super::{Node, Outside};
+use crate::nat::SSDP_GROUP;
 
 impl Node<'_> {
     /// A copy that a fault holds up or duplicates crosses the uplink by itself.
@@ -22,7 +23,16 @@ impl Node<'_> {
         outside: &mut impl Outside,
     ) {
         let mut hops = Vec::new();
-        for peer in self.world.neighbours(self.host) {
+        let mut peers = self.neighbours();
+        // An edge with a bandwidth stands for a router.
+        peers.retain(|&peer| self.edge_between(self.host, peer).is_none());
+        if let Some(nat) = self.gateway_of(self.host).filter(|_| group == SSDP_GROUP)
+            && self.world.plan(nat).network.nat.is_some_and(|plan| plan.has_upnp)
+            && self.edge_between(self.host, nat).is_none()
+        {
+            peers.insert(peers.partition_point(|&peer| peer < nat), nat);
+        }
+        for peer in peers {
             let flow = self.flow_of(Direction::Out, peer, packet);
             if self.is_in_subnet(peer, group)
                 && !flow.is_some_and(|flow| self.stops(now, flow, packet, outside))

@@ -4,21 +4,20 @@
 //! time on the uplink, its delay, and whether it is lost. The destination decides the rest. Each
 //! records its half. Everything follows from the host's own history, whenever that is computed.
 
+mod edges;
 mod egress;
 mod evidence;
 mod faults;
 mod flood;
 mod ingress;
-mod moves;
 mod neighbours;
+mod places;
 mod pods;
 mod recall;
 mod steady;
 
 use alloc::boxed::Box;
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::net::Ipv4Addr;
 
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
@@ -31,6 +30,7 @@ use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
 use self::evidence::Evidence;
 use self::neighbours::Neighbours;
+use self::places::Places;
 pub(crate) use self::pods::Pods;
 pub use self::recall::Recall;
 use self::recall::{Leaving, Recalls};
@@ -39,7 +39,7 @@ use crate::collections::PacketQueue;
 use crate::dns::Resolver;
 use crate::filter::{Filter, Flow};
 use crate::link::{Load, Wire};
-use crate::nat::{Nat, Translation};
+use crate::nat::{Firewall, Nat, Translation};
 use crate::routing::Attachment;
 use crate::wire::{self, IpHeader};
 use crate::{Room, Stack};
@@ -93,8 +93,11 @@ pub struct Node<'a> {
     nat: Option<Box<Nat>>,
     recent_peer: Option<HostId>,
     resolver: Option<Box<Resolver>>,
-    /// The addresses of the hosts that no longer have the one that the world gives them.
-    moved: BTreeMap<HostId, Ipv4Addr>,
+    places: Places,
+    /// The first of the hosts that are edges of the graph.
+    first_edge: Option<HostId>,
+    /// Only a host that drops what it hasn't asked for has one.
+    firewall: Option<Box<Firewall>>,
     has_lan: bool,
     /// Only a host that knows of a vacant address has this.
     neighbours: Option<Box<Neighbours>>,
@@ -112,19 +115,22 @@ impl<'a> Node<'a> {
         let attachment = Attachment {
             resolver: Some(world.zone().resolver),
             secondaries: Vec::from_iter(plan.secondary_address),
-            has_broadcast: moves::has_broadcast(&world, world.ipv4(host)),
+            mtu: plan.mtu.unwrap_or(MTU as u32),
             is_router: plan.nat.is_some(),
             ..Attachment::new(world.ipv4(host), world.ipv6(host))
         };
-        let nat =
-            plan.nat.map(|nat| Nat::new(nat, world.ipv4(host), world.ipv6(host), random("NAT")));
+        let attachment = places::at(&world, world.ipv4(host), plan.gateway.is_some(), attachment);
+        let forwarded =
+            Vec::from_iter(plan.forwarded_ports.iter().map(|&port| (port, world.ipv4(port.to))));
+        let nat = plan.nat.map(|nat| Nat::new(nat, world.ipv4(host), forwarded, random("NAT")));
+        let is_edge = plan.first_edge.is_some_and(|first| host >= first);
         Self {
             stack: Stack::attached(attachment, random("ports")),
             world,
             host,
             steady: Steady::new(&world, host),
             is_down: false,
-            is_router: nat.is_some(),
+            is_router: nat.is_some() || is_edge,
             // A host waits for room on its uplink. A NAT can't, so it needs a real queue there too.
             uplink: if nat.is_some() { Wire::new(plan.queue) } else { Wire::paced() },
             downlink: Wire::new(plan.queue),
@@ -136,7 +142,9 @@ impl<'a> Node<'a> {
             evidence: Evidence::default(),
             recent_peer: None,
             resolver: None,
-            moved: BTreeMap::new(),
+            places: Places::default(),
+            first_edge: plan.first_edge,
+            firewall: plan.drops_inbound.then(Box::default),
             has_lan: plan.lan != Lan::NONE,
             neighbours: None,
             pods: plan.follows_pods.then(Box::default),
@@ -174,7 +182,8 @@ impl<'a> Node<'a> {
         self.stack.crash();
         self.stop_soliciting();
         self.pods.iter_mut().for_each(|pods| pods.forget_sockets());
-        self.nat.iter_mut().for_each(|nat| nat.crash());
+        self.nat.iter_mut().for_each(|nat| nat.crash(now));
+        self.firewall = self.firewall.take().map(|_| Box::default());
         (self.is_down, self.resolver, self.moderated_until) = (true, None, Instant::ZERO);
         self.follow_inward_holds(now);
         let inbound = core::iter::from_fn(|| self.inbound.pop()).filter(|it| it.crossed > now);
@@ -208,16 +217,17 @@ impl<'a> Node<'a> {
     pub fn arrive(&mut self, envelope: Envelope, packet: &[u8], outside: &mut impl Outside) {
         let Envelope { arrival, sequence, source, .. } = envelope;
         let rate = |link: Link| link.down_bits_per_second;
+        let origin = self.origin(source, packet);
         let down = match self.recalls.take(source, sequence) {
             Some(why) => Err(why),
             None if self.is_down => Err(Dropped::HostDown),
-            None => self.admit(arrival, source, packet, outside).and_then(|()| {
-                let load = load(source, packet);
+            None => self.admit(arrival, origin, packet, outside).and_then(|()| {
+                let load = load(origin, packet);
                 self.steady.carry((&self.world, self.host), &mut self.downlink, arrival, load, rate)
             }),
         };
         let label = |down: Crossing| Inbound { crossed: down.end, source, sequence };
-        let dropped = down.and_then(|down| self.take_in(label(down), packet)).err();
+        let dropped = down.and_then(|down| self.take_in(label(down), origin, packet)).err();
         let length = packet.len() as u16;
         let (ports, down) = (ports_of(packet), down.ok());
         let received = Received { source, ports, sequence, length, arrival, down, dropped };
@@ -230,18 +240,25 @@ impl<'a> Node<'a> {
     /// Keeps a packet for the time at which it has crossed the downlink. A NAT translates it at once,
     /// as of that time, so that the record of its arrival can say whether the NAT dropped it.
     #[inline]
-    fn take_in(&mut self, label: Inbound, packet: &[u8]) -> Result<(), Dropped> {
-        let Some(nat) = &mut self.nat else {
+    fn take_in(&mut self, label: Inbound, origin: HostId, packet: &[u8]) -> Result<(), Dropped> {
+        if self.firewall.as_mut().is_some_and(|firewall| !firewall.admits(label.crossed, packet)) {
+            return Err(Dropped::Partition);
+        }
+        let is_from_inside = self.nat.is_some() && self.gateway_of(origin) == Some(self.host);
+        let inner =
+            is_from_inside.then(|| places::inner_address(&self.world, self.address_of(origin)));
+        let Some(nat) =
+            self.nat.as_mut().filter(|_| self.stack.too_long_for_line(packet).is_none())
+        else {
             self.inbound.push(label, &[packet]);
             return Ok(());
         };
-        let is_from_inside = self.world.gateway(label.source) == Some(self.host);
-        match nat.translate(label.crossed, is_from_inside, packet) {
+        match nat.translate(label.crossed, inner, packet) {
             Translation::Pass(packet) => self.inbound.push(label, &[packet]),
             Translation::Incomplete => {}
             Translation::Drop => return Err(Dropped::Nat),
             Translation::Reject(packet) => {
-                // The NAT's own stack has no sockets, so it refuses whatever it is given.
+                // The NAT's own stack has no sockets at its external address, so it refuses whatever it is given.
                 self.inbound.push(label, &[packet]);
                 return Err(Dropped::Nat);
             }
@@ -286,6 +303,9 @@ impl<'a> Node<'a> {
             self.give_up_soliciting(now);
         }
         self.stack.handle_timeout(now);
+        if let Some(nat) = &mut self.nat {
+            nat.serve(now, &mut self.stack);
+        }
         self.flush(now, outside);
     }
 
@@ -295,12 +315,22 @@ impl<'a> Node<'a> {
         let mut failures =
             filter.flat_map(|filter| filter.in_force(now, HostFault::DnsFailure)).peekable();
         let (pods, is_failing) = (self.pods.as_deref(), failures.peek().is_some());
-        if resolver.advance(now, self.world, &self.moved, pods, is_failing, &mut self.stack) {
+        if resolver.advance(
+            now,
+            self.world,
+            &self.places.addresses,
+            pods,
+            is_failing,
+            &mut self.stack,
+        ) {
             failures.for_each(|failure| failure.meet(outside));
         }
     }
 
     fn deliver(&mut self, now: Instant, outside: &mut impl Outside) {
+        if self.is_edge(self.host) {
+            return self.relay(now, outside);
+        }
         while let Some(&label) = self.inbound.label()
             && label.crossed <= now
         {
@@ -313,6 +343,9 @@ impl<'a> Node<'a> {
             let is_large = packet.len() >= LARGE_PACKET_BYTES && !self.is_router;
             if is_large && IpHeader::parse(packet).is_some_and(is_tcp) {
                 self.moderated_until = now + MODERATION;
+            }
+            if let Some(nat) = &mut self.nat {
+                nat.open_services(now, &mut self.stack);
             }
             self.stack.handle_packet(now, packet);
             self.inbound.pop();
@@ -340,6 +373,9 @@ impl<'a> Node<'a> {
         while self.stack.poll_transmit(now, self.room(now), &mut packet) {
             self.filter.iter_mut().for_each(|filter| filter.outgoing.note_new(packet.len()));
             let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
+            if let Some(firewall) = &mut self.firewall {
+                firewall.note_sent(now, &packet);
+            }
             let neighbour = self.stack.latest_neighbour();
             let hop = neighbour.unwrap_or(header.destination);
             if self.stack.routing().is_resolver(header.destination) {
@@ -363,7 +399,7 @@ impl<'a> Node<'a> {
         }
         while self.stack.poll_dropped(&mut packet) {
             let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
-            let peer = self.world.next_hop(self.host, header.destination).unwrap_or(self.host);
+            let peer = self.hop_from(self.host, header.destination).unwrap_or(self.host);
             self.discard(peer, &packet, Dropped::QueueFull, outside);
         }
         self.packet = packet;
@@ -423,7 +459,13 @@ impl<'a> Node<'a> {
         bytes: &[u8],
         outside: &mut impl Outside,
     ) -> bool {
+        let (peer, destination) =
+            (destination, self.edge_between(self.host, destination).unwrap_or(destination));
         let mut path = self.path_to(destination, up.end, outside);
+        if peer != destination && self.world.path(self.host, peer, up.end).cut {
+            // A partition is between the packet's ends, whatever lies between them.
+            path = self.path_to(peer, up.end, outside);
+        }
         if let Some(flow) = flow {
             path = self.impaired(path, now, flow);
         }

@@ -38,7 +38,7 @@ impl Node<'_> {
     /// The other hosts that would ask for this one's address.
     pub fn subnet(&self) -> impl Iterator<Item = HostId> {
         let own = self.stack.addresses().0;
-        let all = self.world.neighbours(self.host);
+        let all = self.neighbours().into_iter();
         all.filter(move |&peer| network::share_subnet(own, self.address_of(peer)))
     }
 
@@ -66,7 +66,9 @@ impl Node<'_> {
     }
 
     fn is_vacant(&self, now: Instant, address: IpAddr) -> bool {
-        if self.claimant(Some(address)).is_some() {
+        if self.claimant(Some(address)).is_some()
+            || address == self.stack.routing().attachment().gateway
+        {
             return false;
         }
         let is_on_link = |v4: &_| network::share_subnet(self.stack.addresses().0, *v4);

@@ -23,6 +23,10 @@ impl Steady {
         Self { link, next_hop: None, path: None }
     }
 
+    pub fn forget_next_hop(&mut self) {
+        self.next_hop = None;
+    }
+
     /// Whether no fault ever changes the host's own link.
     pub fn has_link(&self) -> bool {
         self.link.is_some()
@@ -53,7 +57,7 @@ impl Node<'_> {
         match self.steady.next_hop {
             Some((known, peer)) if known == address => Some(peer),
             // An address that leads back to the host is one that it doesn't have at present.
-            _ => (self.world.next_hop(self.host, address).filter(|&peer| peer != self.host))
+            _ => (self.hop_from(self.host, address).filter(|&peer| peer != self.host))
                 .inspect(|&peer| self.steady.next_hop = Some((address, peer))),
         }
     }

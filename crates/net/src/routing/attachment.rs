@@ -35,6 +35,7 @@ pub struct Attachment {
     pub has_broadcast: bool,
     /// Whether `eth0` has IPv6. `lo` always has.
     pub has_ipv6: bool,
+    /// Of the host's line, whose far end turns a longer packet away.
     pub mtu: u32,
     /// Whether the host passes on packets that aren't for itself.
     pub is_router: bool,
@@ -87,6 +88,7 @@ impl Routing {
             addresses: Vec::new(),
             rules: None,
             path_mtus: BTreeMap::new(),
+            attaches_at: Instant::NEVER,
             last_index: ETHERNET_INDEX,
             forwards,
             template,
@@ -101,20 +103,24 @@ impl Routing {
         routing
     }
 
-    /// Gives `eth0` other addresses and another gateway, as a new lease does. Other interfaces stay as they are.
-    pub(crate) fn reattach(&mut self, attachment: Attachment) {
-        self.remove_addresses(|address| address.interface == ETHERNET_INDEX);
+    /// Gives `eth0` other addresses and another gateway, as a new lease does. From `now` until `back` it has neither,
+    /// and no carrier. Other interfaces stay as they are.
+    pub(crate) fn reattach(&mut self, attachment: Attachment, now: Instant, back: Instant) {
+        self.change_interface(ETHERNET_INDEX, |ethernet| ethernet.has_carrier = back <= now);
         self.remove_routes(|route| route.hop.interface == ETHERNET_INDEX && route.is_default());
+        self.remove_addresses(|address| address.interface == ETHERNET_INDEX);
         self.path_mtus.clear();
-        self.attachment = attachment;
-        self.attach();
+        (self.attachment, self.attaches_at) = (attachment, back);
+        self.expire(now);
     }
 
     /// What a guest has left in the tables may be in the way of an entry, which is then left out.
-    fn attach(&mut self) {
+    pub(super) fn attach(&mut self) {
         let Attachment { v4, v6, gateway, has_broadcast, .. } = self.attachment;
         let secondaries = self.attachment.secondaries.clone();
-        self.change_interface(ETHERNET_INDEX, |ethernet| ethernet.is_up = true);
+        self.change_interface(ETHERNET_INDEX, |ethernet| {
+            (ethernet.is_up, ethernet.has_carrier) = (true, true)
+        });
         self.add_automatic_addresses(ETHERNET_INDEX);
         for own in [v4].into_iter().chain(secondaries.iter().copied()) {
             let broadcast = Some(own | Ipv4Addr::from_bits(0xff));

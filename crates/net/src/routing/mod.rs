@@ -65,7 +65,7 @@ pub struct Routing {
     latest: Cell<Option<(Query, Way)>>,
     /// The attachment's addresses, while the host has them.
     primary: PerFamily<Option<IpAddr>>,
-    /// When an address or a path's MTU next runs out.
+    /// When an address or a path's MTU next runs out, or the link comes back.
     next_expiry: Instant,
     attachment: Attachment,
     /// By [`Route::key`], and then in the order in which they are tried.
@@ -80,6 +80,8 @@ pub struct Routing {
     rules: Option<Vec<Rule>>,
     /// What routers have told us, and until when we believe it.
     path_mtus: BTreeMap<IpAddr, (u32, Instant)>,
+    /// When `eth0` gets its link back, after a move.
+    attaches_at: Instant,
     last_index: u32,
     /// `net.ipv4.ip_forward`, and `net.ipv6.conf.all.forwarding`.
     forwards: PerFamily<bool>,
@@ -109,7 +111,7 @@ impl Routing {
         self.primary = PerFamily { v4: own(v4.into()), v6: own(v6.into()) };
         let addresses = self.addresses.iter().map(|address| address.valid_until);
         let ends = addresses.chain(self.path_mtus.values().map(|&(_, until)| until));
-        self.next_expiry = ends.min().unwrap_or(Instant::NEVER);
+        self.next_expiry = ends.fold(self.attaches_at, Instant::min);
     }
 
     /// A router has said that packets for `destination` may have at most `mtu` bytes.
@@ -134,6 +136,10 @@ impl Routing {
         self.path_mtus.retain(|_, (_, until)| *until > now);
         while let Some(place) = self.addresses.iter().position(|old| old.valid_until <= now) {
             self.remove_address_at(place);
+        }
+        if self.attaches_at <= now {
+            self.attaches_at = Instant::NEVER;
+            self.attach();
         }
     }
 }

@@ -4,10 +4,12 @@ use alloc::vec::Vec;
 use core::net::SocketAddr;
 
 use tidelock_protocol::Instant;
+use tidelock_protocol::packet::MTU;
 
 use super::Stack;
 use crate::routing::RouteKind;
 use crate::tcp::{Connection, Disposition};
+use crate::wire::icmp::version_of;
 use crate::wire::{self, Flags, IpHeader, Segment};
 use crate::{DEFAULT_HOP_LIMIT, ETHERNET_INDEX, LOOPBACK_INDEX, Protocol, SocketId, State};
 
@@ -15,8 +17,23 @@ impl Stack {
     /// Takes a packet from outside the host. Any bytes at all are safe.
     pub fn handle_packet(&mut self, now: Instant, packet: &[u8]) {
         self.counters.ethernet.received.add(packet.len());
-        self.input(now, packet, Some(ETHERNET_INDEX));
+        match self.too_long_for_line(packet) {
+            Some(header) => {
+                let (too_big, mtu) =
+                    (version_of(header.source).too_big, self.routing.attachment().mtu);
+                self.send_error(None, (too_big, mtu), &header, packet);
+            }
+            None => self.input(now, packet, Some(ETHERNET_INDEX)),
+        }
         self.run_loopback(now);
+    }
+
+    /// The header of a packet that the router at the far end of the host's line would turn away.
+    #[inline]
+    pub(crate) fn too_long_for_line(&self, packet: &[u8]) -> Option<IpHeader> {
+        let is_long = (self.routing.attachment().mtu as usize + 1..=MTU).contains(&packet.len());
+        let (header, _) = is_long.then(|| IpHeader::parse(packet))??;
+        (!header.may_fragment && !self.routing.is_resolver(header.source)).then_some(header)
     }
 
     /// Takes a packet that the host has sent to itself, by a way with this `interface`.

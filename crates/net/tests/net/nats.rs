@@ -24,6 +24,8 @@ const CONE: NatPlan = NatPlan {
     tcp_timeout: Span::from_secs(600),
     hairpinning: true,
     rejects: false,
+    has_nat_pmp: false,
+    has_upnp: false,
 };
 
 fn host(nat: Option<NatPlan>, behind: Option<usize>) -> NetworkPlan {

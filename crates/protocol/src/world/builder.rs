@@ -80,6 +80,13 @@ impl<'a> WorldBuilder<'a> {
         self.header.zone = append(&mut self.blobs, &bytes);
     }
 
+    /// For each of the routes, the place among the edges with a bandwidth of the first that it crosses, counted from 1,
+    /// or zero. Call it right after [`Self::set_zone_and_cues`].
+    pub fn set_first_edges(&mut self, table: &[u16]) {
+        assert_eq!(self.header.zone.end as usize, self.blobs.len());
+        self.header.zone.end = append(&mut self.blobs, table.as_bytes()).end;
+    }
+
     pub fn add_host(&mut self, host: HostEntry<'_>) -> HostId {
         assert_eq!(host.timeline.first().map(|first| first.since), Some(Instant::ZERO));
         let least = host.timeline.iter().map(|change| change.latency).min().unwrap_or_default();
@@ -101,6 +108,7 @@ impl<'a> WorldBuilder<'a> {
         let id = HostId(self.hosts.len() as u32 - 1);
         let addresses = [host.address].into_iter().chain(host.plan.network.secondary_address);
         let addresses = addresses.chain(host.plan.spare_addresses.iter().copied());
+        let addresses = addresses.chain(host.plan.network.addresses_elsewhere.iter().copied());
         self.addresses.extend(addresses.map(|it| AddressSlot { address: it.to_bits(), host: id }));
         id
     }

@@ -71,7 +71,7 @@ struct Header {
     hosts_behind_nats: u32,
     /// One for each host, and one for each secondary or spare address.
     addresses: u32,
-    /// Among the blobs: the zone, and after it the cues.
+    /// Among the blobs: the zone, after it the cues, and last the table of [`World::edge_between`] if there are such edges.
     zone: Extent,
 }
 
@@ -264,21 +264,21 @@ impl<'a> World<'a> {
         Some(self.row(host).gateway).filter(|&gateway| gateway != NO_GATEWAY)
     }
 
-    /// The host to which `source` hands a packet for `address`. There is none if nobody has that
-    /// address, or if it is private to a NAT or a LAN that `source` is outside of.
-    #[inline]
-    pub fn next_hop(&self, source: HostId, address: IpAddr) -> Option<HostId> {
-        let destination = self.host_at(address)?;
-        if matches!(address, IpAddr::V6(address) if address.is_unicast_link_local()) {
-            let lan = self.row(source).lan;
-            let is_neighbour = Lan(lan) != Lan::NONE && lan == self.row(destination).lan;
-            return is_neighbour.then_some(destination);
-        }
-        if !self.has_hosts_behind_nats() {
-            return Some(destination);
-        }
-        let (ours, theirs) = (self.gateway(source), self.gateway(destination));
-        if theirs == ours || theirs == Some(source) { Some(destination) } else { ours }
+    pub fn lan(&self, host: HostId) -> Lan {
+        Lan(self.row(host).lan)
+    }
+
+    /// The first edge with a bandwidth on the way between two hosts, in a world whose `first_edge` is this.
+    pub fn edge_between(
+        &self,
+        [source, destination]: [HostId; 2],
+        first_edge: HostId,
+    ) -> Option<HostId> {
+        let (shared, nodes) = (self.header.zone.of(self.blobs), self.header.nodes as usize);
+        let (table, _) = shared[shared.len() - 2 * nodes * nodes..].as_chunks();
+        let place = self.row(source).node as usize * nodes + self.row(destination).node as usize;
+        let number = u16::from_le_bytes(table[place]).checked_sub(1)?;
+        Some(HostId(first_edge.0 + u32::from(number)))
     }
 
     /// The other hosts on `host`'s LAN, in order.

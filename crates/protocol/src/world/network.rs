@@ -1,12 +1,13 @@
 //! How a host is attached to the network: its LAN, its NAT, its link's queue and its TCP.
 
+use alloc::vec::Vec;
 use core::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{HostId, Span};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkPlan {
     /// A second address on the host's interface. It has an IPv6 form too, like the first.
     pub secondary_address: Option<Ipv4Addr>,
@@ -19,6 +20,36 @@ pub struct NetworkPlan {
     pub congestion_control: CongestionControl,
     /// Whether some names or addresses lead to pods by their states.
     pub follows_pods: bool,
+    /// The first of the world's last hosts, each of which is one direction of an edge that has a bandwidth.
+    pub first_edge: Option<HostId>,
+    /// Of the host's line, if that is less than usual.
+    pub mtu: Option<u32>,
+    /// Whether a firewall lets in only the answers to what the host has sent.
+    pub drops_inbound: bool,
+    /// The ports that a NAT always lets in.
+    pub forwarded_ports: Vec<ForwardedPort>,
+    /// What a host that moves has in place of its spare addresses: private ones while it is behind a NAT, if it began
+    /// behind none, and otherwise public ones while it is behind none.
+    pub addresses_elsewhere: Vec<Ipv4Addr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedPort {
+    /// The number of TCP or of UDP.
+    pub protocol: u8,
+    pub port: u16,
+    pub to: HostId,
+    pub to_port: u16,
+}
+
+/// Where a host is after a move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// Only its address changes.
+    Same,
+    /// Behind no NAT.
+    Outside,
+    Behind(HostId),
 }
 
 /// Whether two hosts hand each other packets with no NAT between them. `gateway` gives the NAT that a host is behind.
@@ -56,6 +87,9 @@ pub struct NatPlan {
     pub hairpinning: bool,
     /// Whether an unsolicited packet is answered with a reset or an ICMP error.
     pub rejects: bool,
+    /// Whether its hosts may ask for ports by NAT-PMP, and by UPnP.
+    pub has_nat_pmp: bool,
+    pub has_upnp: bool,
 }
 
 /// How much of a remote endpoint a NAT takes into account.

@@ -342,6 +342,8 @@ pub enum HostFault {
     Upgrade { version: u32, signal: u8, grace: Span },
     /// The host sends upgrades to one host after another, by one of [`HostPlan::rollouts`].
     Rollout { order: u32 },
+    /// The host takes the next of its addresses in that place, after a `gap` with no link. Its programs go on.
+    Roam { to: super::network::Place, gap: Span },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

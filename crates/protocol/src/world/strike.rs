@@ -220,6 +220,7 @@ impl HostFault {
             Stall | Starve | ShortRead { .. } | ShortWrite { .. } => false,
             // These change the host as a whole.
             Crash | Move | ClockJump { .. } | ClockSkew { .. } | Upgrade { .. } => false,
+            Roam { .. } => false,
             // These mend, and are welcome to find nothing wrong.
             Repair | DropCache | Heal | Quiet | Sync => false,
         }

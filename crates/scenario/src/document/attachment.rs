@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
+use std::num::NonZeroU16;
 use std::str::FromStr;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::world::network::QueueLimit;
 
+use super::Located;
 use super::units::{Size, Time};
 use super::values::from_scalar;
 
@@ -35,6 +37,45 @@ pub struct Nat {
     pub hairpinning: Option<bool>,
     /// What it does with a packet from outside that it doesn't let in. `drop` by default.
     pub unsolicited: Option<Unsolicited>,
+    /// The ways in which the hosts behind it may ask for a port.
+    pub port_mapping: Option<Vec<PortMapping>>,
+    /// Ports that it lets in from anybody.
+    pub forward: Option<Vec<Forward>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PortMapping {
+    NatPmp,
+    Upnp,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "ForwardedPort")]
+pub struct Forward {
+    pub port: NonZeroU16,
+    /// A host, or a group, of which the first host behind this NAT is meant.
+    pub to: Located<String>,
+    /// The same as `port` by default.
+    pub to_port: Option<NonZeroU16>,
+    /// Both by default.
+    pub protocol: Option<Transport>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    Tcp,
+    Udp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Inbound {
+    Accept,
+    /// A stateful firewall lets in only the answers to what the host has sent.
+    Drop,
 }
 
 /// The names of RFC 3489.

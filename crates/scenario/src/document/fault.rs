@@ -85,6 +85,10 @@ pub enum FaultKind {
     Quiet,
     /// Takes one host after another to one of their `versions`, and waits for each to be ready.
     Upgrade,
+    /// Gives hosts or NATs another address, while their programs go on.
+    NewAddress,
+    /// Puts hosts `behind` another NAT, or none, while their programs go on.
+    Move,
     /// Has hosts leave and come back all the time. That is a part of their life, and no fault.
     Churn,
 }
@@ -177,6 +181,8 @@ fault! {
     latency: Drawn<Time>,
     jitter: Drawn<Time>,
     bandwidth: Drawn<Bandwidth>,
+    /// In place of `hosts`: the ids or labels of the two nodes of an edge that has a bandwidth.
+    edge: Located<Words>,
     bandwidth_up: Drawn<Bandwidth>,
     bandwidth_down: Drawn<Bandwidth>,
     loss: Drawn<Fraction>,
@@ -187,6 +193,10 @@ fault! {
     process: Located<String>,
     /// The hosts come back from the power cut with other addresses, which DNS then gives.
     new_address: bool,
+    /// The NAT, or group of NATs, that the hosts move behind. None by default.
+    behind: Located<Words>,
+    /// How long a host that moves, or gets a new address, has no link.
+    gap: Drawn<Time>,
     /// SIGKILL by default, and SIGTERM for a graceful restart.
     signal: Signal,
     /// How long a process may take to end in answer to the signal. A later end is its own doing.

@@ -371,6 +371,10 @@ with_settings! {
         congestion_control: CongestionControl,
         /// Hosts with the same name here hear each other's multicasts and broadcasts. `none` hears nobody.
         lan: String,
+        /// The longest packet that the host's line carries. 1500 by default.
+        mtu: Located<u32>,
+        /// With `drop`, a stateful firewall lets in only the answers to what the host has sent.
+        inbound: attachment::Inbound,
         /// How many CPUs the host reports.
         cpus: Located<NonZeroU32>,
         // With `counted` every loop ends, and threads race anywhere: a racy `counter++` in C showed

@@ -18,10 +18,12 @@ use crate::{Edition, Fork};
 
 const MAX_OCCURRENCES: usize = 100_000;
 /// The keys that say which effect a fault has, what it strikes, and what sets it off.
-const AIM_KEYS: [&str; 16] = [
+const AIM_KEYS: &[&str] = &[
     "signal",
     "to",
     "one_way",
+    "edge",
+    "behind",
     "new_address",
     "hosts",
     "process",
@@ -242,6 +244,7 @@ fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
         by: one(fault.by, random),
         rate: one(fault.rate, random),
         cpu_speed: one(fault.cpu_speed, random),
+        gap: one(fault.gap, random),
         delay: one(fault.delay, random),
         connection: one(fault.connection, random),
         size: one(fault.size, random),

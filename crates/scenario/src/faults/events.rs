@@ -152,6 +152,9 @@ pub fn parts_on(
     if fault.is_laid_out() {
         return Ok(Vec::new());
     }
+    if fault.roams() {
+        return super::roaming::parts(hosts, fault);
+    }
     let traffic = Traffic::of(hosts, fault)?;
     let of_host = |host: HostId| {
         let processes = &hosts.all[host.index()].written(document).processes;
@@ -237,6 +240,7 @@ fn parts(
         FaultKind::Corrupt => damage(world::Damage::Corrupt),
         FaultKind::Truncate => damage(world::Damage::Truncate),
         FaultKind::LoseFile => damage(world::Damage::Lose),
+        FaultKind::NewAddress | FaultKind::Move => Vec::new(),
         FaultKind::Repair => vec![Repair],
         FaultKind::DropCache => vec![DropCache],
         FaultKind::Sync => vec![Sync],
@@ -294,6 +298,8 @@ pub fn kind_of(fault: HostFault) -> FaultKind {
         HostFault::Throttle { .. } => FaultKind::Throttle,
         HostFault::Firewall { .. } => FaultKind::Firewall,
         HostFault::HoldIn | HostFault::HoldOut { .. } | HostFault::Clog { .. } => FaultKind::Hold,
+        HostFault::Roam { to: world::network::Place::Same, .. } => FaultKind::NewAddress,
+        HostFault::Roam { .. } => FaultKind::Move,
         HostFault::Repair => FaultKind::Repair,
         HostFault::DropCache => FaultKind::DropCache,
         HostFault::Sync => FaultKind::Sync,

@@ -31,7 +31,12 @@ impl Occurrence {
         let path = Some(LinkPart::Path);
         Ok(Self {
             time: fault.start()..fault.end().unwrap_or(Instant::NEVER),
-            hosts: peer_ranges(hosts, &hosts.select(fault.hosts.as_ref())?),
+            hosts: match hosts.links_of(fault)? {
+                edges if fault.edge.is_some() => {
+                    edges.iter().map(|id| Peers { first: id.0, end: id.0 + 1 }).collect()
+                }
+                named => peer_ranges(hosts, &named),
+            },
             other_side: peer_ranges(hosts, &cut_off.transpose()?.unwrap_or_default()),
             is_one_way: fault.one_way == Some(true),
             values: [

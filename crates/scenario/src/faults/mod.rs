@@ -7,6 +7,7 @@ mod events;
 mod healable;
 mod layout;
 mod listed;
+mod roaming;
 mod targets;
 mod timelines;
 mod triggers;
@@ -21,6 +22,7 @@ pub use self::events::{
     HostEvents, hold, host_events, kind_of, parts_on, peer_ranges, usual_grace,
 };
 pub use self::listed::{ListedFault, could_set_off, listed};
+pub use self::roaming::addresses_elsewhere;
 pub use self::targets::{file_patterns, spare_addresses};
 pub use self::timelines::Timelines;
 use crate::document::units::Time;
@@ -34,7 +36,7 @@ const TRAFFIC_KEYS: &[&str] = &["for", "peers", "direction", "ports", "connectio
 
 #[rustfmt::skip]
 const LINK_KEYS: &[&str] = &[
-    "for", "peers", "direction", "ports", "connection",
+    "for", "peers", "direction", "ports", "connection", "edge", "one_way",
     "latency", "jitter", "bandwidth", "bandwidth_up", "bandwidth_down", "loss",
     "duplication", "reordering",
 ];
@@ -43,8 +45,10 @@ const LINK_KEYS: &[&str] = &[
 fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str]) {
     match kind {
         FaultKind::Partition => (&["for", "peers", "one_way"], &["hosts", "pick"]),
-        FaultKind::Link => (LINK_KEYS, &LINK_KEYS[TRAFFIC_KEYS.len()..]),
+        FaultKind::Link => (LINK_KEYS, &LINK_KEYS[TRAFFIC_KEYS.len() + 2..]),
         FaultKind::DnsFailure => (&["for"], &[]),
+        FaultKind::NewAddress => (&["gap"], &[]),
+        FaultKind::Move => (&["behind", "gap"], &["hosts"]),
         FaultKind::Crash => (&["for", "new_address"], &[]),
         FaultKind::Wipe => (&["for", "files", "new_address"], &["for"]),
         FaultKind::DiskFull
@@ -106,7 +110,9 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
             return Err(fault.mistake(message, "give it a `for`, or remove `quiet_period`"));
         }
         let Some(fault) = &hosts.without_regions(document, fault)? else { return Ok(()) };
-        targets::check(document, hosts, fault)?;
+        hosts.check_edge(fault)?;
+        roaming::check(document, hosts, fault)?;
+        targets::check(hosts, fault)?;
         check_targets(document, hosts, fault)
     })
 }

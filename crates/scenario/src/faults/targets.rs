@@ -121,7 +121,9 @@ pub fn spare_addresses(
     hosts: &Hosts,
     mut movers: BTreeSet<HostId>,
 ) -> Result<BTreeMap<HostId, Vec<Ipv4Addr>>> {
-    for fault in document.faults.iter().filter(|fault| fault.new_address == Some(true)) {
+    for fault in
+        document.faults.iter().filter(|fault| fault.new_address == Some(true) || fault.roams())
+    {
         if let Some(fault) = hosts.without_regions(document, fault)? {
             movers.extend(hosts.select(fault.hosts.as_ref())?);
         }
@@ -150,7 +152,7 @@ pub fn spare_addresses(
     Ok((0..).map(HostId).zip(spares).filter(|(host, _)| movers.contains(host)).collect())
 }
 
-pub fn check(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Result<()> {
+pub fn check(hosts: &Hosts, fault: &Located<Fault>) -> Result<()> {
     for (key, words) in
         [("ports", &fault.ports), ("files", &fault.files), ("on_hosts", &fault.on_hosts)]
     {
@@ -166,7 +168,6 @@ pub fn check(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Resu
     let (ports, peers) = (ports(fault)?, hosts.select(fault.peers.as_ref())?);
     let struck = hosts.select(fault.hosts.as_ref())?;
     let has_bandwidth = fault.bandwidth.or(fault.bandwidth_up).or(fault.bandwidth_down).is_some();
-    let is_nat = |host: &HostId| hosts.all[host.index()].written(document).nat.is_some();
     let patterns = || fault.files.iter().flat_map(|files| &files.0);
     let (message, help) = match fault.kind {
         FaultKind::Link if has_bandwidth && !fault.is_laid_out() => (
@@ -198,9 +199,6 @@ pub fn check(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Resu
         }
         _ if patterns().any(|pattern| pattern.contains(['{', '}'])) => {
             ("`files` takes no placeholders", "write `*`, which stands for any text")
-        }
-        _ if fault.new_address == Some(true) && struck.iter().any(is_nat) => {
-            ("a NAT can't take another address", "leave it out of `hosts`")
         }
         _ => return hosts.select(fault.on_hosts.as_ref()).map(drop),
     };

@@ -1,8 +1,8 @@
 //! The faults that change the network, as a timeline of conditions for each host's link. Where two
 //! faults change the same thing, the one that began later wins for as long as it lasts.
 
-use tidelock_protocol::world::Conditions;
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::world::{Chance, Conditions};
+use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::document::{Fault, FaultKind, Located};
 use crate::error::Result;
@@ -29,10 +29,10 @@ pub struct Timelines<'a> {
 
 impl<'a> Timelines<'a> {
     pub fn new(hosts: &Hosts, drawn: &'a [Located<Fault>]) -> Result<Self> {
-        let effects = vec![Vec::new(); hosts.all.len()];
+        let effects = vec![Vec::new(); hosts.all.len() + hosts.edges.len()];
         let mut timelines = Self { effects, cut_ends: [Instant::ZERO; 64], count: 0 };
         for fault in drawn.iter().filter(|fault| fault.is_laid_out()) {
-            let targets = hosts.select(fault.hosts.as_ref())?;
+            let targets = hosts.links_of(fault)?;
             match fault.kind {
                 FaultKind::Partition => timelines.partition(hosts, fault, &targets)?,
                 _ => timelines.add(&targets, Effect { fault, cuts_out: 0, cuts_in: 0 }),
@@ -107,9 +107,14 @@ impl Effect<'_> {
         let fault = self.fault;
         conditions.cuts_out |= self.cuts_out;
         conditions.cuts_in |= self.cuts_in;
+        // An edge is a host that a packet enters and leaves, so it has half of each effect.
+        let legs = if fault.edge.is_some() { 2 } else { 1 };
         let link = &mut conditions.link;
         for (given, value) in [
-            (fault.bandwidth_up.or(fault.bandwidth), &mut link.up_bits_per_second),
+            (
+                fault.bandwidth_up.or(fault.bandwidth).filter(|_| legs == 1),
+                &mut link.up_bits_per_second,
+            ),
             (fault.bandwidth_down.or(fault.bandwidth), &mut link.down_bits_per_second),
         ] {
             *value = given.map_or(*value, |given| given.low.0);
@@ -117,15 +122,23 @@ impl Effect<'_> {
         for (given, value) in
             [(fault.latency, &mut conditions.latency), (fault.jitter, &mut conditions.jitter)]
         {
-            *value = given.map_or(*value, |given| given.low.span());
+            *value = given.map_or(*value, |given| Span::from_nanos(given.low.0.div_ceil(legs)));
         }
         for (given, value) in [
             (fault.loss, &mut conditions.loss),
             (fault.duplication, &mut conditions.duplication),
             (fault.reordering, &mut conditions.reordering),
         ] {
-            *value = given.map_or(*value, |given| given.low.chance());
+            *value = given.map_or(*value, |given| {
+                if legs == 1 { given.low.chance() } else { half_of(given.low.chance()) }
+            });
         }
         conditions
     }
+}
+
+/// The chance that comes to `whole` if it is met twice.
+fn half_of(whole: Chance) -> Chance {
+    let always = u64::from(Chance::ALWAYS.0);
+    Chance((always - ((always - u64::from(whole.0)) * always).isqrt()) as u32)
 }

@@ -53,7 +53,7 @@ pub fn roster(document: &Document) -> String {
         let processes = Vec::from_iter(processes);
         (
             name.as_str(),
-            json!({ "count": host.count, "role": host.role, "processes": processes, "versions": host.versions }),
+            json!({ "count": host.count, "role": host.role, "nat": host.nat.as_ref().map(|_| "full_cone"), "processes": processes, "versions": host.versions }),
         )
     });
     // An order's `for` is not cut short by the stop time.

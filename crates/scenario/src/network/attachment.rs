@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidelock_protocol::Span;
+use tidelock_protocol::packet::{MTU, TCP, UDP};
 use tidelock_protocol::world::network::{
-    CongestionControl, Dependence, Lan, NatPlan, NetworkPlan, PortAssignment, Qdisc, QueueLimit,
+    CongestionControl, Dependence, ForwardedPort, Lan, NatPlan, NetworkPlan, PortAssignment, Qdisc,
+    QueueLimit,
 };
+use tidelock_protocol::{HostId, Span};
 
 use crate::document::attachment::{self as written, NatKind, Ports, QueueKind, Unsolicited};
 use crate::document::units::Time;
@@ -27,7 +29,7 @@ const CODEL_TARGET: Span = Span::from_millis(5);
 pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
     // A LAN is a name, and the NAT that its hosts are behind.
     let (mut lans, follows_pods) = (BTreeMap::new(), document.has_pods());
-    let plans = hosts.all.iter().map(|host| {
+    let plans = (0..).map(HostId).zip(&hosts.all).map(|(id, host)| {
         let entry = host.written(document);
         if let Some(nat) = entry.nat.as_ref().filter(|_| !entry.processes.is_empty()) {
             let help = format!("move them to a host with `behind: {}`", host.key(document).value);
@@ -42,6 +44,15 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
             },
             gateway: host.gateway,
             follows_pods,
+            first_edge: None,
+            mtu: document.setting(entry, |given| given.mtu).map(mtu).transpose()?,
+            drops_inbound: entry.nat.is_none()
+                && document.setting(entry, |given| given.inbound) == Some(&written::Inbound::Drop),
+            forwarded_ports: entry
+                .nat
+                .as_ref()
+                .map_or(Ok(Vec::new()), |nat| forwarded_ports(hosts, id, nat))?,
+            addresses_elsewhere: Vec::new(),
             nat: entry
                 .nat
                 .as_ref()
@@ -59,6 +70,43 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
 }
 
 /// A host's own router is of the kind that the host has `drawn`.
+fn mtu(given: &Located<u32>) -> Result<u32> {
+    let is_possible = (576..=MTU as u32).contains(&given.value);
+    let help = "choose from 576 to 1500; IPv6 needs 1280";
+    is_possible.then_some(given.value).ok_or_else(|| given.mistake("no line has this MTU", help))
+}
+
+/// Of the hosts that a `to` names, each NAT takes the first that is behind it.
+fn forwarded_ports(
+    hosts: &Hosts,
+    nat: HostId,
+    given: &Located<written::OrType<written::Nat, NatKind>>,
+) -> Result<Vec<ForwardedPort>> {
+    let mut all = Vec::<ForwardedPort>::new();
+    for written::Forward { port, to, to_port, protocol } in given.0.forward.iter().flatten() {
+        let named = hosts.require(to, &to.bytes)?.map(HostId);
+        if !named.clone().any(|host| hosts.all[host.index()].gateway.is_some()) {
+            return Err(to.mistake(format!("{} is behind no NAT", to.value), "give it a `behind`"));
+        }
+        let Some(host) = { named }.find(|host| hosts.all[host.index()].gateway == Some(nat)) else {
+            continue;
+        };
+        let numbers = [(written::Transport::Tcp, TCP), (written::Transport::Udp, UDP)].into_iter();
+        for (_, number) in numbers.filter(|&(own, _)| protocol.is_none_or(|asked| asked == own)) {
+            if all.iter().any(|other| (other.protocol, other.port) == (number, port.get())) {
+                return Err(to.mistake(format!("port {port} is forwarded twice"), "keep one"));
+            }
+            all.push(ForwardedPort {
+                protocol: number,
+                port: port.get(),
+                to: host,
+                to_port: to_port.unwrap_or(*port).get(),
+            });
+        }
+    }
+    Ok(all)
+}
+
 fn nat(
     given: &Located<written::OrType<written::Nat, NatKind>>,
     drawn: Option<NatKind>,
@@ -92,8 +140,37 @@ fn nat(
         udp_timeout: nat.udp_timeout.map_or(UDP_TIMEOUT, Time::span),
         tcp_timeout: nat.tcp_timeout.map_or(TCP_TIMEOUT, Time::span),
         hairpinning: nat.hairpinning.unwrap_or(true),
+        has_nat_pmp: nat
+            .port_mapping
+            .iter()
+            .flatten()
+            .any(|&it| it == written::PortMapping::NatPmp),
+        has_upnp: nat.port_mapping.iter().flatten().any(|&it| it == written::PortMapping::Upnp),
         rejects: nat.unsolicited == Some(Unsolicited::Reject),
     })
+}
+
+/// An edge's `queue`: `fair`, or `fifo` or `codel` with an optional limit, such as `fifo 64 KiB`.
+pub struct EdgeQueue(pub Qdisc);
+
+impl std::str::FromStr for EdgeQueue {
+    type Err = String;
+
+    fn from_str(text: &str) -> std::result::Result<Self, String> {
+        let (kind, limit) = text.split_once(' ').unwrap_or((text, ""));
+        let given = (!limit.is_empty()).then(|| limit.parse::<written::Limit>()).transpose()?;
+        let limit = given.map_or(QUEUE_LIMIT, |limit| limit.0);
+        Ok(Self(match kind {
+            "fair" if given.is_none() => Qdisc::Fair,
+            "fifo" => Qdisc::Fifo(limit),
+            "codel" => Qdisc::Codel { limit, target: CODEL_TARGET, interval: CODEL_INTERVAL },
+            _ => {
+                return Err(format!(
+                    "`{text}` is not a queue; write `fair`, `fifo`, `codel` or the like of `fifo 100`"
+                ));
+            }
+        }))
+    }
 }
 
 fn qdisc(given: &Located<written::OrType<written::Queue, QueueKind>>) -> Result<Qdisc> {

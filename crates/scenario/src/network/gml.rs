@@ -5,7 +5,10 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::str::FromStr;
 
+use tidelock_protocol::world::network::Qdisc;
 use tidelock_protocol::world::{Chance, Route};
+
+use super::attachment::EdgeQueue;
 
 use crate::document::units::{Bandwidth, Fraction, Time};
 use crate::error::{Mistake, Result};
@@ -24,6 +27,10 @@ pub struct Graph {
     pub places: HashMap<u32, u32>,
     /// For each node, the edges that leave it, quickest first: the other end, and the way there.
     pub edges: Vec<Vec<(u32, Route)>>,
+    /// Each direction of the edges that have a bandwidth.
+    pub bottlenecks: Vec<Bottleneck>,
+    /// The labels of the nodes that have one, by their places.
+    pub labels: HashMap<u32, String>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,9 +40,19 @@ pub struct Node {
     pub bandwidth_down: Option<Bandwidth>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Bottleneck {
+    /// The places of the nodes that it leads from and to.
+    pub ends: [u32; 2],
+    pub route: Route,
+    pub bandwidth: Bandwidth,
+    pub queue: Qdisc,
+}
+
 struct Edge {
     ends: [u32; 2],
     route: Route,
+    limits: Option<(Bandwidth, Qdisc)>,
     start: usize,
 }
 
@@ -86,7 +103,8 @@ impl<'a> Reader<'a> {
                 "directed" => directed = reader.number()? != 0,
                 "edge" => edges.push(reader.edge(key)?),
                 "node" => {
-                    let node = reader.node(key)?;
+                    let (node, label) = reader.node(key)?;
+                    graph.labels.extend(label.map(|label| (graph.nodes.len() as u32, label)));
                     if graph.places.insert(node.id, graph.nodes.len() as u32).is_some() {
                         let message = format!("two nodes have the id {}", node.id);
                         return Err(key.mistake(message, "give each its own"));
@@ -99,7 +117,7 @@ impl<'a> Reader<'a> {
         })?;
 
         graph.edges = vec![Vec::new(); graph.nodes.len()];
-        for Edge { ends, route, start } in edges {
+        for Edge { ends, route, limits, start } in edges {
             let [source, target] = ends.map(|id| {
                 graph.places.get(&id).copied().ok_or_else(|| {
                     let message = format!("this edge names node {id}, which isn't in the graph");
@@ -107,32 +125,37 @@ impl<'a> Reader<'a> {
                 })
             });
             let (source, target) = (source?, target?);
-            graph.edges[source as usize].push((target, route));
-            if !directed && source != target {
-                graph.edges[target as usize].push((source, route));
+            let back = Some([target, source]).filter(|_| !directed && source != target);
+            for ends @ [from, to] in [[source, target]].into_iter().chain(back) {
+                graph.edges[from as usize].push((to, route));
+                let bottleneck = |(bandwidth, queue)| Bottleneck { ends, route, bandwidth, queue };
+                graph.bottlenecks.extend(limits.map(bottleneck));
             }
         }
         graph.edges.iter_mut().for_each(|edges| edges.sort_by_key(|(_, route)| route.latency));
         Ok(graph)
     }
 
-    fn node(&mut self, heading: &Token<'_>) -> Result<Node> {
-        let (mut id, mut node) = (None, Node::default());
+    fn node(&mut self, heading: &Token<'_>) -> Result<(Node, Option<String>)> {
+        let (mut id, mut node, mut label) = (None, Node::default(), None);
         self.list(|reader, key| {
             match key.text {
                 "id" => id = Some(reader.number()?),
+                "label" if !reader.rest().starts_with('[') => {
+                    label = Some(reader.token()?.text.trim_matches('"').into())
+                }
                 "host_bandwidth_up" => node.bandwidth_up = Some(reader.quantity()?),
                 "host_bandwidth_down" => node.bandwidth_down = Some(reader.quantity()?),
                 _ => reader.skip(key)?,
             }
             Ok(())
         })?;
-        Ok(Node { id: id.ok_or_else(|| heading.missing("id"))?, ..node })
+        Ok((Node { id: id.ok_or_else(|| heading.missing("id"))?, ..node }, label))
     }
 
     fn edge(&mut self, heading: &Token<'_>) -> Result<Edge> {
         let (mut source, mut target, mut latency, mut loss) = (None, None, None, Chance::NEVER);
-        let mut jitter_us = 0;
+        let (mut jitter_us, mut bandwidth, mut queue) = (0, None, None);
         self.list(|reader, key| {
             match key.text {
                 "source" => source = Some(reader.number()?),
@@ -145,18 +168,35 @@ impl<'a> Reader<'a> {
                     })?;
                 }
                 "packet_loss" => loss = reader.quantity::<Fraction>()?.chance(),
+                "bandwidth" if !reader.is_ignored(key) => bandwidth = Some(reader.quantity()?),
+                "queue" if !reader.is_ignored(key) => {
+                    queue = Some(reader.quantity::<EdgeQueue>()?.0)
+                }
                 _ => reader.skip(key)?,
             }
             Ok(())
         })?;
+        if queue.is_some() && bandwidth.is_none() {
+            return Err(heading.mistake(
+                "only an edge with a `bandwidth` has a `queue`",
+                "add one, or remove the queue",
+            ));
+        }
         let latency = latency.ok_or_else(|| heading.missing("latency"))?;
         if latency.0 == 0 {
             return Err(heading.mistake("a latency can't be zero", "use at least \"1 us\""));
         }
+        if latency.0 < 2 && bandwidth.is_some() {
+            return Err(heading.mistake(
+                "this latency is too short for an edge with a `bandwidth`",
+                "use at least \"1 us\"",
+            ));
+        }
         let source = source.ok_or_else(|| heading.missing("source"))?;
         let target = target.ok_or_else(|| heading.missing("target"))?;
         let route = Route { latency: latency.span(), loss, jitter_us };
-        Ok(Edge { ends: [source, target], route, start: heading.bytes.start })
+        let limits = bandwidth.map(|bandwidth| (bandwidth, queue.unwrap_or_default()));
+        Ok(Edge { ends: [source, target], route, limits, start: heading.bytes.start })
     }
 
     /// Reads `[ key value … ]`. `entry` reads each value.
@@ -196,7 +236,7 @@ impl<'a> Reader<'a> {
         self.skip_value()?;
         if !self.is_ignored(key) {
             let help = format!(
-                "an edge takes `latency`, `jitter` and `packet_loss`, and a node `host_bandwidth_up` and \
+                "an edge takes `latency`, `jitter`, `packet_loss`, `bandwidth` and `queue`, and a node `host_bandwidth_up` and \
                  `host_bandwidth_down`; to run without this one, add `ignore: [{}]` to `network.graph`",
                 key.text
             );

@@ -1,6 +1,7 @@
 //! Puts each host on a node of the graph, and keeps routes only among the nodes that have hosts.
 
 mod attachment;
+mod edges;
 mod gateways;
 mod gml;
 mod routes;
@@ -14,6 +15,7 @@ use tidelock_protocol::HostId;
 use tidelock_protocol::world::Route;
 use tidelock_protocol::world::network::NetworkPlan;
 
+pub use self::edges::Edge;
 use self::gml::{Graph, Node};
 use crate::ReadSideFile;
 use crate::document::{self, Compression, Document, GraphFile, GraphKind, Located};
@@ -33,18 +35,20 @@ pub struct Network {
     node_of_host: Vec<u32>,
     /// A row for each of `nodes`.
     pub routes: Vec<Route>,
-    /// For each host.
+    /// For each route, the first bottleneck on it, counted from 1, or zero. Empty if the graph has none.
+    pub first_edges: Vec<u16>,
+    /// For each host, and then for each bottleneck.
     pub plans: Vec<NetworkPlan>,
 }
 
 impl Network {
     pub fn read(
         document: &Document,
-        hosts: &Hosts,
+        hosts: &mut Hosts,
         text: &str,
         read: &mut ReadSideFile<'_>,
     ) -> Result<Self> {
-        let plans = attachment::plans(document, hosts)?;
+        let mut plans = attachment::plans(document, hosts)?;
         let Some(section) = &document.network else {
             return Self::without_graph(document, hosts, plans);
         };
@@ -65,9 +69,26 @@ impl Network {
         places.iter().for_each(|&place| *population.entry(place).or_default() += 1);
 
         let in_use: Vec<u32> = population.keys().copied().collect();
+        let (mut routes, mut first_edges) = (matrix(section, &graph, &population)?, Vec::new());
+        if graph.bottlenecks.len() > edges::MAX_BOTTLENECKS {
+            let help = format!(
+                "give one to at most {}, or add `ignore: [bandwidth]`",
+                edges::MAX_BOTTLENECKS / 2
+            );
+            return Err(section.graph.mistake("too many edges have a `bandwidth`", help));
+        } else if !graph.bottlenecks.is_empty() {
+            let shortest = section.use_shortest_path.unwrap_or(true);
+            (routes, first_edges) = edges::extend(&graph, &in_use, &routes, shortest);
+            hosts.edges = edges::hosts_for(&graph, hosts, in_use.len());
+            for plan in &mut plans {
+                plan.first_edge = Some(HostId(hosts.all.len() as u32));
+            }
+            plans.extend(hosts.edges.iter().map(|edge| edge.plan.clone()));
+        }
         Ok(Self {
             plans,
-            routes: matrix(section, &graph, &population)?,
+            routes,
+            first_edges,
             nodes: in_use.iter().map(|&place| graph.nodes[place as usize]).collect(),
             node_of_host: (places.iter())
                 .map(|place| in_use.partition_point(|other| other < place) as u32)
@@ -86,6 +107,7 @@ impl Network {
             nodes: vec![Node::default()],
             node_of_host,
             routes: vec![Route::default()],
+            first_edges: Vec::new(),
             plans,
         })
     }

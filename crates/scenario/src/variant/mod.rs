@@ -280,6 +280,7 @@ impl<'a> Variant<'a> {
         let written = (fault.start() < self.stop_time && has_target).then(|| json!(fault))?;
         let written = self.with_hosts(written, "hosts", fault.hosts.as_ref())?;
         let written = self.with_hosts(written, "on_hosts", fault.on_hosts.as_ref())?;
+        let written = self.with_hosts(written, "behind", fault.behind.as_ref())?;
         self.with_hosts(written, "peers", fault.peers.as_ref())
     }
 

@@ -169,6 +169,12 @@ impl Variant<'_> {
                 keys.draw = Some(Drawn::exactly(Count(draw.into())));
                 (keys.offset, keys.bytes) = (offset, bytes.and_then(NonZeroU32::new));
             }
+            HostFault::Roam { to, gap } => {
+                keys.gap = Some(Drawn::exactly(Time(gap.as_nanos())));
+                if let tidelock_protocol::world::network::Place::Behind(nat) = to {
+                    keys.behind = self.names_of(Peers { first: nat.0, end: nat.0 + 1 });
+                }
+            }
             HostFault::Move => keys.new_address = Some(true),
             HostFault::HoldIn => keys.direction = Some(Direction::In),
             HostFault::HoldOut { peers } => {

@@ -309,7 +309,7 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Claim { address, is_held } => {
                 write!(f, "the sender {} {address}", if is_held { "has" } else { "has given up" })
             }
-            Notice::Moved { address } => {
+            Notice::Moved { address } | Notice::Roamed { address, .. } => {
                 write!(f, "the sender has moved to {}", std::net::Ipv4Addr::from_bits(address))
             }
             Notice::Absent { from: tidelock_protocol::Instant::NEVER, .. } => {

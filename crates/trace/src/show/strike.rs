@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tidelock_protocol::world::network::Place;
 use tidelock_protocol::world::strike::{Cue, Direction, Files, Peers, Phase, Ports, Strike};
 use tidelock_protocol::world::{Damage, HostFault, Impairment};
 use tidelock_protocol::{HostId, Span};
@@ -108,6 +109,11 @@ impl Described<'_> {
             HostFault::Damage { damage: Damage::Truncate, .. } => f.write_str("truncate a file"),
             HostFault::Damage { damage: Damage::Lose, .. } => f.write_str("lose a file"),
             HostFault::Wipe { .. } => write!(f, "wipe {disk} and cut the power"),
+            HostFault::Roam { to: Place::Same, .. } => f.write_str("change the address"),
+            HostFault::Roam { to: Place::Outside, .. } => f.write_str("move behind no NAT"),
+            HostFault::Roam { to: Place::Behind(nat), .. } => {
+                write!(f, "move behind {}", self.run.name(nat))
+            }
             HostFault::Move => f.write_str("change the address and cut the power"),
             HostFault::GracefulRestart { process, signal, .. } => {
                 write!(f, "restart process {process} of the scenario with signal {signal}")

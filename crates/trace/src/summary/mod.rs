@@ -378,6 +378,7 @@ pub fn in_force_until(at: Instant, Strike { fault, lasts, .. }: Strike) -> Optio
         HostFault::MemoryLimit { .. } | HostFault::Heal | HostFault::Quiet => None,
         HostFault::Upgrade { .. } | HostFault::Rollout { .. } => None,
         HostFault::Reset { .. } | HostFault::Damage { .. } => Some(at),
+        HostFault::Roam { gap, .. } => Some(at + gap),
         _ => Some(lasts.map_or(Instant::NEVER, |lasts| at + lasts)),
     }
 }

@@ -53,6 +53,7 @@ const GAPS: &[(&str, &str)] = &[
     ("mq_notify", "SIGEV_THREAD"),
     ("msgctl", "listing"),
     ("msgrcv", "MSG_COPY"),
+    ("openat", "/dev/net/tun"),
     ("pipe2", "O_NOTIFICATION_PIPE"),
     ("process_vm_readv", "other_process"),
     ("recvmsg", "SOCK_STREAM+SO_TIMESTAMP"),

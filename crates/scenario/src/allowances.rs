@@ -169,15 +169,16 @@ fn quote(line: &str) -> Option<LinePart> {
 }
 
 impl Scenario {
-    /// Those of `host`, its own first.
+    /// Those of `host`, its own first. An edge of the graph has none.
     pub fn allowances(&self, host: HostId) -> Vec<Allowance> {
-        self.allowances_of(&self.hosts.all[host.index()])
+        self.hosts.all.get(host.index()).map(|host| self.allowances_of(host)).unwrap_or_default()
     }
 
     /// Whether a child's failure on `host` is in question even if its parent has collected it.
     pub fn has_strict_children(&self, host: HostId) -> bool {
-        let written = self.hosts.all[host.index()].written(&self.document);
-        self.document.setting(written, |given| given.strict_children) == Some(&true)
+        let written = self.hosts.all.get(host.index()).map(|host| host.written(&self.document));
+        written.and_then(|it| self.document.setting(it, |given| given.strict_children))
+            == Some(&true)
     }
 
     /// The texts by which any host's allowances name reports.

@@ -64,7 +64,8 @@ def send_damaged(kind: int, flags: int, body: bytes) -> None:
             for _ in range(draw.randint(0, 3)):
                 damaged[draw.randrange(len(damaged))] = draw.choice((0, 1, 4, 8, 9, 255, draw.randrange(256)))
             other = draw.choice((kind, kind, kind, draw.randint(16, 34)))
-            link.send(struct.pack("IHHII", 16 + len(damaged), other, 1 | flags, 1, 0) + damaged)
+            with contextlib.suppress(OSError):
+                link.send(struct.pack("IHHII", 16 + len(damaged), other, 1 | flags, 1, 0) + damaged)
 
 
 def ask(kind: int, flags: int, body: bytes) -> tuple[str, list[Message]]:

@@ -38,6 +38,7 @@ pub fn open(
         TERMINAL_MULTIPLEXER => terminal::open_master(kernel, flags),
         OWN_TERMINAL => terminal::open_own(kernel, flags),
         ORDERS => Ok(kernel.open_order_channel(flags)),
+        TUN if kernel.is_absent("openat:/dev/net/tun") => Err(Errno::ENODEV.into()),
         TUN => Ok(kernel.open_tunnel(flags)),
         FIRST_TERMINAL.. => {
             terminal::open_slave(kernel, number - FIRST_TERMINAL, flags, may_take_control)

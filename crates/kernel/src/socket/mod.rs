@@ -85,6 +85,8 @@ pub struct Socket {
     legacies: RefCell<VecDeque<(options::Settings, transfer::Waiting)>>,
     /// The program has asked how much there is to read, and may count on getting all of that.
     is_measured: Cell<bool>,
+    /// Which of netlink's messages it takes.
+    filter: RefCell<Option<Box<crate::task::seccomp::program::Program>>>,
 }
 
 /// Which directions are shut down.
@@ -189,8 +191,8 @@ impl Socket {
     }
 
     fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {
-        let (waiting, settings, legacies, is_measured) = Default::default();
-        Self { endpoint, identity, channel, waiting, settings, legacies, is_measured }
+        let (waiting, settings, legacies, is_measured, filter) = Default::default();
+        Self { endpoint, identity, channel, waiting, settings, legacies, is_measured, filter }
     }
 
     /// An option is about to change, which the connections that are already made won't inherit.

@@ -87,6 +87,7 @@ impl Routing {
             interfaces: Vec::from([loopback, ethernet]),
             addresses: Vec::new(),
             rules: None,
+            next_hop_objects: BTreeMap::new(),
             path_mtus: BTreeMap::new(),
             attaches_at: Instant::NEVER,
             last_index: ETHERNET_INDEX,

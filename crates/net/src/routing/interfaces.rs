@@ -7,7 +7,7 @@ use core::net::{Ipv4Addr, Ipv6Addr};
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::world::link_local_for;
 
-use super::{Address, Entry, Routing, scope};
+use super::{Address, Entry, Routing, Target, scope};
 use crate::{Family, PerFamily};
 
 pub const LOOPBACK_INDEX: u32 = 1;
@@ -164,6 +164,11 @@ impl Routing {
         let after = interface.clone();
         if before.as_announced() != after.as_announced() {
             self.note(Entry::Interface(after.clone()), false);
+        }
+        if before.is_running() && !after.is_running() {
+            self.remove_next_hop_objects(
+                |it| matches!(it.target, Target::Hop(hop) if hop.interface == index),
+            );
         }
         if before.is_up && !after.is_up {
             // Linux announces the end of IPv6's routes, and not that of IPv4's.

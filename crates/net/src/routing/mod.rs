@@ -7,6 +7,7 @@ mod addresses;
 mod attachment;
 mod interfaces;
 mod lookup;
+mod next_hops;
 mod prefix;
 mod routes;
 mod rules;
@@ -24,6 +25,7 @@ pub use self::interfaces::{
     ETHERNET_INDEX, Interface, InterfaceKind, LOOPBACK_INDEX, MIN_V6_MTU, TunnelMode,
 };
 pub use self::lookup::{Exit, Query, Way};
+pub use self::next_hops::{NextHopObject, Target};
 pub use self::prefix::{Prefix, has_link_scope};
 pub use self::routes::{Insertion, NextHop, Route, RouteKind, table};
 pub use self::rules::{Rule, RuleAction};
@@ -50,6 +52,7 @@ pub enum Entry {
     Address(Address),
     Route(Route),
     Rule(Rule),
+    NextHop(NextHopObject),
 }
 
 #[derive(Clone)]
@@ -78,6 +81,7 @@ pub struct Routing {
     addresses: Vec<Address>,
     /// By priority. `None` until a guest has changed them.
     rules: Option<Vec<Rule>>,
+    next_hop_objects: BTreeMap<u32, NextHopObject>,
     /// What routers have told us, and until when we believe it.
     path_mtus: BTreeMap<IpAddr, (u32, Instant)>,
     /// When `eth0` gets its link back, after a move.

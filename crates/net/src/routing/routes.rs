@@ -83,6 +83,8 @@ pub struct Route {
     pub hop: NextHop,
     /// Those that share the traffic with `hop`.
     pub more_hops: Box<[NextHop]>,
+    /// The number of the object that its hops come from, or zero.
+    pub next_hop_id: u32,
     /// The source that it prefers.
     pub source: Option<IpAddr>,
     /// Its own limits, or zero.
@@ -128,6 +130,7 @@ impl Route {
             protocol: 0,
             hop: NextHop::by(0),
             more_hops: Box::default(),
+            next_hop_id: 0,
             source: None,
             mtu: 0,
             advertised_mss: 0,
@@ -152,7 +155,7 @@ impl Route {
 
     /// Whether IPv6 makes one route with several hops of two such routes.
     fn may_share(&self) -> bool {
-        self.hop.gateway.is_some()
+        self.hop.gateway.is_some() && self.next_hop_id == 0
     }
 }
 
@@ -204,7 +207,9 @@ impl Routing {
                 route.hop = NextHop::by(LOOPBACK_INDEX);
             }
         }
-        if route.kind.error().is_none() {
+        if route.next_hop_id != 0 {
+            route = self.with_hops_of_object(route).ok_or(Error::Invalid)?;
+        } else if route.kind.error().is_none() {
             route.hop = self.complete(&route, route.hop)?;
             let more_hops = route.more_hops.iter().map(|&hop| self.complete(&route, hop));
             route.more_hops = more_hops.collect::<Result<_, _>>()?;
@@ -217,7 +222,7 @@ impl Routing {
     }
 
     /// Checks a next hop, and finds its interface if it names none.
-    fn complete(&self, route: &Route, mut hop: NextHop) -> Result<NextHop, Error> {
+    pub(super) fn complete(&self, route: &Route, mut hop: NextHop) -> Result<NextHop, Error> {
         let is_v4 = route.to.address.is_ipv4();
         if !is_v4 && hop.interface != 0 {
             self.interface(hop.interface).ok_or(Error::NoDevice)?;
@@ -341,6 +346,7 @@ impl Routing {
         };
         let is_meant = |route: &Route| {
             [0, route.metric].contains(&pattern.metric)
+                && [0, route.next_hop_id].contains(&pattern.next_hop_id)
                 && [0, route.protocol].contains(&pattern.protocol)
                 && if is_v4 { has_v4_details(route) } else { route.hops().any(is_named) }
         };

@@ -43,6 +43,8 @@ pub struct ReceiveQueue {
     /// A payload that is still being added to.
     corked: Option<(DatagramHeader, Vec<u8>, LentParts)>,
     pub groups: Vec<Membership>,
+    /// A bit for each type of ICMP message that a raw socket doesn't want.
+    pub icmp_filter: [u8; 32],
     pub read_shut: bool,
     pub write_shut: bool,
 }

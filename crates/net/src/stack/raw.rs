@@ -21,6 +21,11 @@ impl Stack {
         id
     }
 
+    /// `ICMP_FILTER` and `ICMPV6_FILTER`: a bit for each type of message that the socket doesn't want.
+    pub fn icmp_filter(&mut self, id: SocketId) -> Result<&mut [u8; 32], Error> {
+        Ok(&mut self.sockets[id].receive_queue()?.0.icmp_filter)
+    }
+
     pub(super) fn attach_raw(&mut self, id: SocketId, address: IpAddr) {
         let socket = &mut self.sockets[id];
         socket.local = SocketAddr::new(address, socket.local.port());
@@ -57,6 +62,10 @@ impl Stack {
         let local = SocketAddr::new(header.destination, header.protocol.into());
         let remote = SocketAddr::new(header.source, 0);
         for id in Vec::from_iter(self.receivers(Protocol::Raw, local, remote, self.arrival)) {
+            let kind = usize::from(message.first().copied().unwrap_or(0));
+            if self.icmp_filter(id).is_ok_and(|filter| filter[kind / 8] >> (kind % 8) & 1 != 0) {
+                continue;
+            }
             let socket = &self.sockets[id];
             if socket.remote.is_none_or(|peer| peer.ip() == header.source)
                 && Family::of(header.source) == socket.family

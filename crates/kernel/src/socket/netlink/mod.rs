@@ -102,7 +102,19 @@ impl State {
     }
 
     /// Queues messages to `group` for the `socket` that this is the state of, unless it is full.
-    fn deliver(&self, kernel: &mut Kernel, socket: &Socket, group: u32, messages: Vec<Vec<u8>>) {
+    fn deliver(
+        &self,
+        kernel: &mut Kernel,
+        socket: &Socket,
+        group: u32,
+        mut messages: Vec<Vec<u8>>,
+    ) {
+        if let Some(filter) = &*socket.filter.borrow() {
+            for message in &mut messages {
+                message.truncate(filter.run_on_packet(message) as usize);
+            }
+            messages.retain(|message| !message.is_empty());
+        }
         let settings = socket.settings.borrow();
         let asked = settings.get(SOL_SOCKET, SO_RCVBUF);
         if self.unread_bytes()

@@ -10,6 +10,7 @@ use crate::prelude::*;
 use crate::socket::transfer::Waiting;
 use crate::socket::tuning::{self, Tunable};
 use crate::socket::{Socket, interfaces, unix};
+use crate::task::seccomp::program::Program;
 use crate::time::Timeval;
 use crate::user::text_of;
 
@@ -141,6 +142,17 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
             }
             let linger = (on != 0).then_some(Span::from_secs(seconds.into()));
             configure(kernel, socket, |options| options.linger = linger);
+        }
+        // Only routing daemons use it so, to spare themselves the announcements of their own changes.
+        SO_ATTACH_FILTER if socket.identity.family == AF_NETLINK => {
+            let [length, address] = value_of::<[u64; 2]>(bytes)?;
+            let code = (0..usize::from(length as u16))
+                .map(|at| kernel.user.read(UserPtr::new(address).at(at)));
+            let program = Program::decode_for_packets(&code.collect::<Result<Vec<_>, _>>()?);
+            socket.filter.replace(Some(Box::new(program.ok_or(Errno::EINVAL)?)));
+        }
+        SO_DETACH_FILTER if socket.identity.family == AF_NETLINK => {
+            socket.filter.take().ok_or(Errno::ENOENT)?;
         }
         SO_BINDTODEVICE => {
             let index = match text_of(bytes) {

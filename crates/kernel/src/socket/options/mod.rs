@@ -164,7 +164,28 @@ static SCTP: Level = Level {
 
 static RAW_V6: Level = Level::plain(&[ip::CHECKSUM], &[]);
 
-static RAW_ICMP: Level = Level::plain(&[], &[("ICMP_FILTER", 1)]);
+static RAW_ICMP: Level = Level {
+    get: |kernel, socket, name| Ok(Some(icmp_filter(kernel, socket, name)?.to_vec())),
+    set: |kernel, socket, name, bytes| {
+        let filter = icmp_filter(kernel, socket, name)?;
+        let length = filter.len().min(bytes.len());
+        filter[..length].copy_from_slice(&bytes[..length]);
+        Ok(true)
+    },
+    ..Level::plain(&[], &[])
+};
+
+/// The one option of that level, which is shorter for IPv4.
+fn icmp_filter<'a>(kernel: &'a mut Kernel, socket: &Socket, name: u32) -> Result<&'a mut [u8]> {
+    const ICMP_FILTER: u32 = 1;
+    let length = match socket.identity.protocol {
+        _ if name != ICMP_FILTER => return Err(Errno::ENOPROTOOPT.into()),
+        protocol if protocol == IPPROTO_ICMP as u32 => 4,
+        IPPROTO_ICMPV6 => 32,
+        _ => return Err(Errno::EOPNOTSUPP.into()),
+    };
+    Ok(&mut kernel.network.stack.icmp_filter(ip::id_of(socket))?[..length])
+}
 
 /// The default and the range of a TCP option that is a plain number.
 pub fn tcp_values(name: u32) -> (u32, RangeInclusive<u32>) {

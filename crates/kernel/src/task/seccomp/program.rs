@@ -1,4 +1,4 @@
-//! Classic BPF, as far as `seccomp` allows it. A program is decoded once, which also checks it.
+//! Classic BPF, as far as `seccomp` allows it, and with the loads that a socket's filter has besides. A program is decoded once, which also checks it.
 
 use crate::prelude::*;
 
@@ -24,6 +24,13 @@ enum Operand {
     Constant(u32),
     Place(usize),
     Data(usize),
+    /// So many bytes of a packet, at an offset to which the index register may be added.
+    Packet {
+        bytes: usize,
+        offset: u32,
+        is_indexed: bool,
+    },
+    PacketLength,
 }
 
 enum Instruction {
@@ -41,8 +48,19 @@ pub struct Program(Vec<Instruction>);
 
 impl Program {
     pub fn decode(code: &[SockFilter]) -> Option<Self> {
-        let decoded = (1..).zip(code).map(|(next, encoded)| {
-            encoded.decode().filter(|instruction| match instruction {
+        Self::decode_by(code, SockFilter::decode)
+    }
+
+    pub fn decode_for_packets(code: &[SockFilter]) -> Option<Self> {
+        Self::decode_by(code, |encoded| encoded.decode_packet_load().or_else(|| encoded.decode()))
+    }
+
+    fn decode_by(
+        code: &[SockFilter],
+        decode: fn(SockFilter) -> Option<Instruction>,
+    ) -> Option<Self> {
+        let decoded = (1..).zip(code).map(|(next, &encoded)| {
+            decode(encoded).filter(|instruction| match instruction {
                 Instruction::Branch(_, _, skips) => {
                     skips.iter().all(|&skip| next + (skip as usize) < code.len())
                 }
@@ -84,24 +102,38 @@ impl Program {
     }
 
     pub fn run(&self, data: &Data) -> u32 {
+        self.evaluate(data, &[]).unwrap_or(0)
+    }
+
+    /// Returns how many bytes of the packet to keep.
+    pub fn run_on_packet(&self, packet: &[u8]) -> u32 {
+        self.evaluate(&Data::default(), packet).unwrap_or(0)
+    }
+
+    /// `None` if an operation has no result, or a load lies outside the packet.
+    fn evaluate(&self, data: &Data, packet: &[u8]) -> Option<u32> {
         let (mut places, mut next) = ([0; INDEX + 1], 0);
         loop {
             let value = |operand| match operand {
-                Operand::Constant(constant) => constant,
-                Operand::Place(place) => places[place],
-                Operand::Data(word) => data[word],
+                Operand::Constant(constant) => Some(constant),
+                Operand::Place(place) => Some(places[place]),
+                Operand::Data(word) => Some(data[word]),
+                Operand::Packet { bytes, offset, is_indexed } => {
+                    let start =
+                        offset.wrapping_add(if is_indexed { places[INDEX] } else { 0 }) as usize;
+                    let loaded = packet.get(start..start + bytes)?;
+                    Some(loaded.iter().fold(0, |high, &byte| high << 8 | u32::from(byte)))
+                }
+                Operand::PacketLength => Some(packet.len() as u32),
             };
             next += 1;
             match self.0[next - 1] {
-                Instruction::Move { to, from } => places[to] = value(from),
+                Instruction::Move { to, from } => places[to] = value(from)?,
                 Instruction::Compute(operation, operand) => {
-                    match operation(places[ACCUMULATOR], value(operand)) {
-                        Some(result) => places[ACCUMULATOR] = result,
-                        None => return 0,
-                    }
+                    places[ACCUMULATOR] = operation(places[ACCUMULATOR], value(operand)?)?;
                 }
                 Instruction::Branch(test, operand, skips) => {
-                    next += skips[usize::from(test(places[ACCUMULATOR], value(operand)))] as usize;
+                    next += skips[usize::from(test(places[ACCUMULATOR], value(operand)?))] as usize;
                 }
                 Instruction::Return(operand) => return value(operand),
             }
@@ -110,6 +142,19 @@ impl Program {
 }
 
 impl SockFilter {
+    fn decode_packet_load(self) -> Option<Instruction> {
+        let (to, from) = match self.code {
+            0x20 | 0x28 | 0x30 | 0x40 | 0x48 | 0x50 => {
+                let (bytes, is_indexed) = (4 >> (self.code >> 3 & 3), self.code >= 0x40);
+                (ACCUMULATOR, Operand::Packet { bytes, offset: self.constant, is_indexed })
+            }
+            0x80 => (ACCUMULATOR, Operand::PacketLength),
+            0x81 => (INDEX, Operand::PacketLength),
+            _ => return None,
+        };
+        Some(Instruction::Move { to, from })
+    }
+
     fn decode(self) -> Option<Instruction> {
         use Instruction::{Branch, Compute, Move, Return};
         use Operand::{Constant, Place};

@@ -2,9 +2,10 @@
 
 use linux_raw_sys::net::AF_INET6;
 use linux_raw_sys::netlink::*;
+use tidelock_net::Family;
 use tidelock_net::routing::{Interface, InterfaceKind, TunnelMode};
 
-use super::{allow_only, lacking, with_zero};
+use super::{allow_only, family_of, lacking, unspecified, with_zero};
 use crate::prelude::*;
 use crate::socket::interfaces::{self, Edit};
 use crate::socket::netlink::wire::{Record, Request, attribute_in, attributes_in, nest};
@@ -27,6 +28,24 @@ const NO_LINK_LOCAL: u8 = 1;
 
 pub fn list(kernel: &Kernel) -> Vec<Record> {
     interfaces::routing(kernel).interfaces().iter().map(|each| record(kernel, each)).collect()
+}
+
+/// `RTM_GETNETCONF`: whether each interface forwards. `versions` says for each family that is asked for whether it is IPv4.
+pub fn list_settings(kernel: &Kernel, versions: impl Iterator<Item = bool>) -> Vec<Record> {
+    const NETCONFA_IFINDEX: u16 = 1;
+    const NETCONFA_FORWARDING: u16 = 2;
+    let routing = interfaces::routing(kernel);
+    let of_family = |is_v4| {
+        let (family, number) = (Family::of(unspecified(is_v4)), family_of(unspecified(is_v4)));
+        let forwards = move |interface: &Interface| *{ interface.forwards }.of_mut(family);
+        let each = routing.interfaces().iter().map(move |it| (it.index as i32, forwards(it)));
+        let all_and_default = [(-1, routing.forwards(family)), (-2, forwards(routing.template()))];
+        each.chain(all_and_default).map(move |(index, is_on)| {
+            let record = Record::new(RTM_NEWNETCONF as u16, &u32::from(number));
+            record.with(NETCONFA_IFINDEX, &index).with(NETCONFA_FORWARDING, &u32::from(is_on))
+        })
+    };
+    versions.flat_map(of_family).collect()
 }
 
 pub fn get(kernel: &Kernel, request: &Request) -> Result<Record, Errno> {

@@ -2,6 +2,7 @@
 
 mod address;
 mod link;
+mod next_hop;
 mod routes;
 mod rule;
 
@@ -10,7 +11,7 @@ use core::net::IpAddr;
 use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC};
 use linux_raw_sys::netlink::rtnetlink_groups::*;
 use linux_raw_sys::netlink::*;
-use tidelock_net::routing::{Change, Entry};
+use tidelock_net::routing::{Change, Entry, Insertion};
 use tidelock_protocol::constants::{Table, feature, name_in};
 use tidelock_protocol::table;
 
@@ -36,7 +37,7 @@ const MESSAGE_TYPES: Table = table![
 
 /// Tables that are empty on a host like ours. Links are point to point, so there are no neighbours.
 const EMPTY_TABLES: Table = table![
-    RTM_GETNEIGH RTM_GETTCLASS RTM_GETTFILTER RTM_GETCHAIN RTM_GETMDB RTM_GETNSID RTM_GETNEXTHOP
+    RTM_GETNEIGH RTM_GETTCLASS RTM_GETTFILTER RTM_GETCHAIN RTM_GETMDB RTM_GETNSID
 ];
 
 /// Under `NETLINK_GET_STRICT_CHK`, what a request for a dump fills in narrows it.
@@ -65,6 +66,11 @@ pub fn answer(kernel: &mut Kernel, request: &Request, is_strict: bool) -> Result
         ("RTM_GETROUTE", false) => Ok(vec![routes::get(kernel, request)?]),
         ("RTM_NEWROUTE", _) => done(routes::add(kernel, request)),
         ("RTM_DELROUTE", _) => done(routes::delete(kernel, request)),
+        ("RTM_GETNEXTHOP", true) => Ok(next_hop::list(kernel)),
+        ("RTM_GETNEXTHOP", false) => Ok(vec![next_hop::get(kernel, request)?]),
+        ("RTM_NEWNEXTHOP", _) => done(next_hop::add(kernel, request)),
+        ("RTM_DELNEXTHOP", _) => done(next_hop::delete(kernel, request)),
+        ("RTM_GETNETCONF", true) => Ok(link::list_settings(kernel, versions)),
         ("RTM_GETRULE", true) => Ok(rule::list(kernel, versions)),
         ("RTM_NEWRULE", _) => done(rule::add(kernel, request)),
         ("RTM_DELRULE", _) => done(rule::delete(kernel, request)),
@@ -86,6 +92,7 @@ pub fn announcement(kernel: &Kernel, change: &Change) -> (Record, u32) {
             routes::record(kernel, route),
             by_family(route.to.address.is_ipv4(), RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE),
         ),
+        Entry::NextHop(object) => (next_hop::record(object), RTNLGRP_NEXTHOP),
         Entry::Rule(own) => (
             rule::record(own),
             by_family(own.family == tidelock_net::Family::V4, RTNLGRP_IPV4_RULE, RTNLGRP_IPV6_RULE),
@@ -93,6 +100,15 @@ pub fn announcement(kernel: &Kernel, change: &Change) -> (Record, u32) {
     };
     // The type that deletes an entry follows the type that adds it.
     (Record { kind: record.kind + u16::from(change.is_gone), ..record }, group as u32)
+}
+
+fn insertion(request: &Request) -> Insertion {
+    Insertion {
+        creates: request.has(NLM_F_CREATE),
+        is_exclusive: request.has(NLM_F_EXCL),
+        replaces: request.has(NLM_F_REPLACE),
+        appends: request.has(NLM_F_APPEND),
+    }
 }
 
 /// Stops the run at a request, or at a part of one, that we can't carry out.

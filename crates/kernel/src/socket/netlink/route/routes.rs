@@ -4,7 +4,7 @@ use core::net::IpAddr;
 
 use linux_raw_sys::netlink::rtattr_type_t::*;
 use linux_raw_sys::netlink::*;
-use tidelock_net::routing::{Insertion, NextHop, Prefix, Query, Route, RouteKind, scope, table};
+use tidelock_net::routing::{NextHop, Prefix, Query, Route, RouteKind, scope, table};
 use tidelock_net::{LOOPBACK_INDEX, routing};
 
 use super::{address_in, address_of, allow_only, family_of, is_v4, lacking, octets, unspecified};
@@ -96,6 +96,7 @@ pub fn get(kernel: &Kernel, request: &Request) -> Result<Record> {
         kind: way.kind,
         hop: NextHop { gateway: hop.gateway.filter(|_| way.has_gateway), ..NextHop::by(interface) },
         more_hops: Box::default(),
+        next_hop_id: 0,
         source: Some(way.source)
             .filter(|source| query.source.is_none() && !source.is_unspecified()),
         mtu: routing.path_mtu(to.address).map_or(route.mtu, |(mtu, _)| mtu),
@@ -124,6 +125,7 @@ fn parse(request: &Request) -> Result<(RtMsg, Route)> {
         RTA_PREF,
         RTA_CACHEINFO,
         RTA_FLOW,
+        RTA_NH_ID,
     ];
     let asked: RtMsg = request.fixed()?;
     let is_v4 = is_v4(request, asked.family)?;
@@ -158,6 +160,7 @@ fn parse(request: &Request) -> Result<(RtMsg, Route)> {
         protocol: asked.protocol,
         hop: hops.remove(0),
         more_hops: hops.into(),
+        next_hop_id: number(RTA_NH_ID)?.unwrap_or(0),
         source: address(RTA_PREFSRC)?.filter(|source| !source.is_unspecified()),
         ..Route::to(Prefix { address: to, bits: asked.prefix_bits })
     };
@@ -189,12 +192,7 @@ fn hop_in(attributes: &[u8], is_v4: bool, interface: u32, flags: u32) -> Result<
 
 pub fn add(kernel: &mut Kernel, request: &Request) -> Result<()> {
     let (_, route) = parse(request)?;
-    let insertion = Insertion {
-        creates: request.has(NLM_F_CREATE),
-        is_exclusive: request.has(NLM_F_EXCL),
-        replaces: request.has(NLM_F_REPLACE),
-        appends: request.has(NLM_F_APPEND),
-    };
+    let insertion = super::insertion(request);
     Ok(interfaces::reconfigure(kernel, |routing| routing.add_route(route, insertion))?)
 }
 
@@ -249,6 +247,7 @@ fn encode(kernel: &Kernel, route: &Route, flags: u32) -> Record {
         .with_any(RTA_DST as u16, Some(&*octets(route.to.address)).filter(|_| route.to.bits > 0))
         .with_any(RTA_PRIORITY as u16, Some(&route.metric).filter(|&&metric| metric != 0 || !is_v4))
         .with_any(RTA_METRICS as u16, Some(&*metrics).filter(|bytes| !bytes.is_empty()))
+        .with_any(RTA_NH_ID as u16, Some(&route.next_hop_id).filter(|&&id| id != 0))
         .with_any(RTA_PREFSRC as u16, route.source.map(octets).as_deref())
         .with_any(RTA_MULTIPATH as u16, Some(&*hops).filter(|_| only_hop.is_none()));
     record.body.extend(only_hop.map(gateway_of).unwrap_or_default());

@@ -23,13 +23,23 @@ def summary(report):
     return f"{receiver['bits_per_second'] / 1e6:.1f} ({sender['mean_rtt'] / 1000:.0f} ms)"
 
 
-def in_tidelock(tidelock, control, limit, rtts):
+def through_an_edge(hosts, limit):
+    """Moves the receiver's rate, queue and latency to an edge of a graph."""
+    for name, host in hosts.items():
+        host["network_node_id"] = int(name == "receiver")
+    hosts["receiver"] = {key: hosts["receiver"][key] for key in ("ip_addr", "network_node_id", "processes")}
+    edge = f'edge [ source 0 target 1 latency "1 ms" bandwidth "{MEGABITS} Mbit" queue "fifo {limit}" ]'
+    return {"graph": {"type": "gml", "inline": f'graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 0 latency "1 ms" ] {edge} ]'}}
+
+
+def in_tidelock(tidelock, control, limit, rtts, has_edge=False):
     servers = [{"path": "iperf3", "args": f"-s -1 -p {5201 + flow}"} for flow in range(len(rtts))]
     hosts = {"receiver": {"ip_addr": "12.0.0.2", "latency": "1ms", "bandwidth_down": f"{MEGABITS}Mbit", "queue": {"type": "fifo", "limit": limit}, "processes": servers}}
     for flow, rtt in enumerate(rtts):
         hosts[f"sender{flow}"] = {"latency": f"{rtt // 2 - 1}ms", "processes": [{"path": "iperf3", "args": iperf(control, flow), "start_time": "1s"}]}
     with tempfile.TemporaryDirectory() as folder:
-        json.dump({"general": {"stop_time": "1min"}, "hosts": hosts}, open(f"{folder}/scenario.yaml", "w"))
+        network = {"network": through_an_edge(hosts, limit)} if has_edge else {}
+        json.dump({"general": {"stop_time": "1min", "defaults": "tidelock"}, "hosts": hosts, **network}, open(f"{folder}/scenario.yaml", "w"))
         subprocess.run([tidelock, "run", "scenario.yaml", "--out", "run"], cwd=folder, check=True, capture_output=True)
         return [summary(open(f"{folder}/run/hosts/sender{flow}/iperf3.1000.stdout").read()) for flow in range(len(rtts))]
 
@@ -89,7 +99,7 @@ def on_linux(case):
 if sys.argv[1] == "--router":
     as_router(*json.loads(sys.argv[2]))
 else:
-    print("| TCP | queue | round trips, ms | Linux | Tidelock |\n|---|---|---|---|---|")
+    print("| TCP | queue | round trips, ms | Linux | Tidelock | Tidelock, at an edge |\n|---|---|---|---|---|---|")
     for case, linux in zip(CASES, concurrent.futures.ThreadPoolExecutor(len(CASES)).map(on_linux, CASES)):
-        ours = in_tidelock(os.path.abspath(sys.argv[1]), *case)
-        print("|", " | ".join([case[0], str(case[1]), *(", ".join(map(str, it)) for it in (case[2], linux, ours))]), "|", flush=True)
+        ours = [in_tidelock(os.path.abspath(sys.argv[1]), *case, has_edge) for has_edge in (False, True)]
+        print("|", " | ".join([case[0], str(case[1]), *(", ".join(map(str, it)) for it in (case[2], linux, *ours))]), "|", flush=True)

@@ -3,7 +3,8 @@
 use serde_json::Value;
 use tidelock_tests::{Bench, edited};
 
-/// West, middle and east lie in a row, and each has a loop. Two flows go east, and one goes west.
+/// West, middle and east lie in a row, and each has a loop. Two TCP flows go east. What goes west is UDP, since
+/// TCP's acknowledgments would wait in the eastward queue.
 const ROW: &str = r#"
 general: { stop_time: 20s, defaults: tidelock }
 network:
@@ -21,7 +22,7 @@ hosts:
   sink: { count: 2, network_node_id: 2, processes: [{ path: iperf3, args: -s -1 }] }
   source: { count: 2, network_node_id: 0, processes: [{ path: iperf3, args: '-c sink{index} -t 10 -J', start_time: 1s }] }
   target: { network_node_id: 0, processes: [{ path: iperf3, args: -s -1 }] }
-  returner: { network_node_id: 2, processes: [{ path: iperf3, args: -c target -t 10 -J, start_time: 1s }] }
+  returner: { network_node_id: 2, processes: [{ path: iperf3, args: -c target -t 10 -J -u -b 3500K, start_time: 1s }] }
 "#;
 
 fn run(scenario: &str) -> Bench {
@@ -33,7 +34,7 @@ fn run(scenario: &str) -> Bench {
 
 fn kilobits(bench: &Bench, host: &str) -> u64 {
     let report: Value = bench.output("run", host, "stdout").parse().unwrap();
-    report["end"]["sum_received"]["bits_per_second"].as_f64().unwrap() as u64 / 1000
+    report["end"]["sum_received"]["bytes"].as_u64().unwrap() * 8 / 10_000
 }
 
 /// The network of [`ROW`], in which `a` in the west pings `b` in the east five times, once a second.
@@ -77,7 +78,7 @@ fn a_fault_narrows_one_direction_of_an_edge() {
     let bench = run(&format!("{ROW}{fault}"));
     let [first, second, back] =
         ["source0", "source1", "returner"].map(|host| kilobits(&bench, host));
-    assert!((700..=965).contains(&(first + second)) && back > 2500, "{first}, {second} and {back}");
+    assert!((700..=965).contains(&(first + second)) && back > 3400, "{first}, {second} and {back}");
 }
 
 #[test]

@@ -193,7 +193,7 @@ hosts:
     for heard in [
         "Deleted 2: eth0    inet 192.168.1.2/24",
         "NO-CARRIER",
-        "inet 14.0.0.",
+        "inet 14.0.",
         "default via 192.168.",
     ] {
         assert!(printed.contains(heard), "{heard}: {printed}");

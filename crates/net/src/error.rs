@@ -35,4 +35,6 @@ pub enum Error {
     Already = 114,
     /// A handshake has begun.
     InProgress = 115,
+    /// No errno: Linux would send the packet between `lo` and another interface's address, and we can't.
+    OtherInterface = u16::MAX,
 }

@@ -16,6 +16,7 @@ import socket
 import struct
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 SETLINK, NEWADDR, DELADDR, GETADDR = 19, 20, 21, 22
 NEWROUTE, DELROUTE, GETROUTE, NEWRULE, DELRULE, GETRULE = 24, 25, 26, 32, 33, 34
@@ -229,6 +230,7 @@ def drain(listener: socket.socket) -> Iterator[Message]:
 
 
 def run(seed: int) -> list[str]:
+    Path("/proc/sys/net/ipv4/conf/all/promote_secondaries").write_text(str(seed % 2))
     with contextlib.ExitStack() as files, socket.socket(socket.AF_NETLINK, socket.SOCK_RAW) as listener:
         for name in DEVICES:
             file = files.enter_context(open("/dev/net/tun", "r+b", buffering=0))

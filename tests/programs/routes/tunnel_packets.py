@@ -113,6 +113,13 @@ def forwarding(near: str, far: str, own: str, networks: list[str], setting: str)
     show("SYN", left, packet(near, own, TCP, struct.pack("!HHIIBBHHH", 7, 9, 1, 0, 0x50, 2, 999, 0, 0)))
 
 
+def reverse_paths() -> None:
+    for mode in "120":
+        Path("/proc/sys/net/ipv4/conf/left/rp_filter").write_text(mode)
+        show(f"rp_filter {mode}, from the wrong side", left, udp("10.2.0.7", "10.2.0.2"))
+        show(f"rp_filter {mode}, from nowhere", left, udp("10.9.0.7", "10.2.0.2"))
+
+
 def datagram_discovery() -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
         sender.setsockopt(0, IP_RECVERR, 1)
@@ -189,6 +196,7 @@ while b"tentative" in subprocess.check_output(["ip", "addr"]):
 ip("link set lo up")
 forwarding("10.1.0.2", "10.2.0.2", "10.2.0.1", ["10.7.0.1", "10.8.0.1", "10.9.0.1"], "ipv4/ip_forward")
 forwarding("fd01::2", "fd02::2", "fd02::1", ["fd07::1", "fd08::1", "fd09::1"], "ipv6/conf/all/forwarding")
+reverse_paths()
 datagram_discovery()
 stream_discovery()
 offloads()

@@ -136,7 +136,7 @@ fn counter<const FIELD: usize>(kernel: &mut Kernel, subject: Subject) -> Result<
     line(statistics::of_link(kernel, subject.number)[FIELD])
 }
 
-pub fn interface(kernel: &Kernel, subject: Subject) -> Result<&Interface, Errno> {
+fn interface(kernel: &Kernel, subject: Subject) -> Result<&Interface, Errno> {
     interfaces::with_index(kernel, subject.number).ok_or(Errno::ENODEV)
 }
 

@@ -1,8 +1,7 @@
 //! `/proc/sys/net`. It tells how the simulated stack behaves, so that little of it can be changed.
 
 use linux_raw_sys::net::{TCP_KEEPCNT, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_SYNCNT};
-use tidelock_net::Family;
-use tidelock_net::routing::Interface;
+use tidelock_net::routing::{ALL_INTERFACES, NEW_INTERFACES, Settings};
 
 use super::Shape::{self, *};
 use super::{Subject, Table, line, sysctl_tcp as tcp};
@@ -50,7 +49,7 @@ const SOCKETS: Table = &[
 const IPV4: Table = &[
     ("conf", Dir(&each_interface(&Dir(IPV4_INTERFACE)))),
     ("ip_default_ttl", Obeyed("64")),
-    ("ip_forward", Control(forwarding::<true>, set_forwarding::<true>)),
+    ("ip_forward", V4_FORWARDING),
     ("ip_local_port_range", Obeyed("32768\t60999")),
     ("ip_unprivileged_port_start", Obeyed("0")),
     ("ping_group_range", Obeyed("0\t2147483647")),
@@ -116,7 +115,9 @@ const IPV4: Table = &[
 ];
 
 const IPV4_INTERFACE: Table = &[
-    ("forwarding", Control(forwarding::<true>, set_forwarding::<true>)),
+    ("forwarding", V4_FORWARDING),
+    ("promote_secondaries", PROMOTE_SECONDARIES),
+    ("rp_filter", RP_FILTER),
     (
         "",
         Rows(lines! {
@@ -126,7 +127,7 @@ const IPV4_INTERFACE: Table = &[
             Setting {
                 "accept_local": "0", "accept_redirects": "0", "accept_source_route": "0", "arp_accept": "0",
                 "arp_announce": "0", "arp_filter": "0", "arp_ignore": "0", "arp_notify": "0",
-                "force_igmp_version": "0", "log_martians": "0", "promote_secondaries": "0", "rp_filter": "0",
+                "force_igmp_version": "0", "log_martians": "0",
                 "secure_redirects": "0", "send_redirects": "0",
             }
         }),
@@ -155,8 +156,8 @@ const IPV6: Table = &[
 ];
 
 const IPV6_INTERFACE: Table = &[
-    ("disable_ipv6", Control(|kernel, subject| line(u8::from(!settings(kernel, subject)?.has_ipv6)), disable_ipv6)),
-    ("forwarding", Control(forwarding::<false>, set_forwarding::<false>)),
+    ("disable_ipv6", DISABLE_IPV6),
+    ("forwarding", V6_FORWARDING),
     (
         "",
         Rows(lines! {
@@ -180,67 +181,59 @@ const IPV6_INTERFACE: Table = &[
     ),
 ];
 
-/// What the numbers of the subjects `all` and `default` are, where an interface has its index. An entry that is
-/// about no interface, such as `ip_forward`, has the first.
-const ALL: u32 = 0;
-const DEFAULT: u32 = u32::MAX;
-
+/// An entry that is about no interface, such as `ip_forward`, has the same subject as one about all.
 const fn each_interface(settings: &'static Shape) -> [(&'static str, Shape); 3] {
     [
-        ("all", About(ALL, settings)),
-        ("default", About(DEFAULT, settings)),
+        ("all", About(ALL_INTERFACES, settings)),
+        ("default", About(NEW_INTERFACES, settings)),
         ("", Named(super::network::names, settings)),
     ]
 }
 
-fn settings(kernel: &Kernel, subject: Subject) -> Result<&Interface, Errno> {
-    match subject.number {
-        ALL | DEFAULT => Ok(interfaces::routing(kernel).template()),
-        _ => super::network::interface(kernel, subject),
-    }
+fn show(kernel: &Kernel, subject: Subject, setting: fn(Settings) -> u8) -> Result<Vec<u8>> {
+    line(setting(interfaces::routing(kernel).settings(subject.number).ok_or(Errno::ENODEV)?))
 }
 
-/// Makes a change to the interface that is the subject, to those to come, or to both of those and all others.
-fn change_settings(kernel: &mut Kernel, subject: Subject, change: impl Fn(&mut Interface)) {
-    interfaces::reconfigure(kernel, |routing| {
-        let all = routing.interfaces().iter().map(|interface| interface.index);
-        for index in Vec::from_iter(all.filter(|&index| [ALL, index].contains(&subject.number))) {
-            routing.change_interface(index, &change);
-        }
-        if [ALL, DEFAULT].contains(&subject.number) {
-            change(routing.template_mut());
-        }
-    });
-}
-
-fn forwarding<const IS_V4: bool>(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
-    let family = if IS_V4 { Family::V4 } else { Family::V6 };
-    line(u8::from(match subject.number {
-        ALL => interfaces::routing(kernel).forwards(family),
-        _ => *{ settings(kernel, subject)?.forwards }.of_mut(family),
-    }))
-}
-
-fn set_forwarding<const IS_V4: bool>(
+/// What is written for all interfaces has an effect of its own, or else it `spreads` to each.
+fn change(
     kernel: &mut Kernel,
     subject: Subject,
     text: &[u8],
+    spreads: bool,
+    set: fn(&mut Settings, u8),
 ) -> Result<()> {
-    let (family, is_on) = (if IS_V4 { Family::V4 } else { Family::V6 }, number_in(text)? != 0);
-    match subject.number {
-        ALL => interfaces::reconfigure(kernel, |routing| routing.set_forwarding(family, is_on)),
-        _ => {
-            change_settings(kernel, subject, |interface| *interface.forwards.of_mut(family) = is_on)
-        }
-    }
+    let value = number_in(text)?.min(u8::MAX.into()) as u8;
+    interfaces::reconfigure(kernel, |routing| match spreads {
+        true => routing.spread_settings(subject.number, |settings| set(settings, value)),
+        false => routing.change_settings(subject.number, |settings| set(settings, value)),
+    });
     Ok(())
 }
 
-fn disable_ipv6(kernel: &mut Kernel, subject: Subject, text: &[u8]) -> Result<()> {
-    let has_ipv6 = number_in(text)? == 0;
-    change_settings(kernel, subject, |interface| interface.has_ipv6 = has_ipv6);
-    Ok(())
-}
+const V4_FORWARDING: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| it.forwards.v4.into()),
+    |kernel, subject, text| change(kernel, subject, text, true, |it, on| it.forwards.v4 = on != 0),
+);
+const V6_FORWARDING: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| it.forwards.v6.into()),
+    |kernel, subject, text| change(kernel, subject, text, true, |it, on| it.forwards.v6 = on != 0),
+);
+const DISABLE_IPV6: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| (!it.has_ipv6).into()),
+    |kernel, subject, text| change(kernel, subject, text, true, |it, off| it.has_ipv6 = off == 0),
+);
+const RP_FILTER: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| it.reverse_path_filter),
+    |kernel, subject, text| {
+        change(kernel, subject, text, false, |it, mode| it.reverse_path_filter = mode)
+    },
+);
+const PROMOTE_SECONDARIES: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| it.promotes_secondaries.into()),
+    |kernel, subject, text| {
+        change(kernel, subject, text, false, |it, on| it.promotes_secondaries = on != 0)
+    },
+);
 
 impl Tuning for Tunable {
     fn get(&self, kernel: &mut Kernel) -> u64 {

@@ -155,7 +155,7 @@ pub fn edit(kernel: &mut Kernel, index: u32, edit: Edit) -> Result<(), Errno> {
             interface.hardware_address =
                 is_unicast.then_some(address).ok_or(Errno::EADDRNOTAVAIL)?;
         }
-        Edit::MakesLinkLocal(makes) => interface.makes_link_local = makes,
+        Edit::MakesLinkLocal(makes) => interface.settings.makes_link_local = makes,
     }
     reconfigure(kernel, |routing| routing.change_interface(index, |old| *old = interface));
     Ok(())

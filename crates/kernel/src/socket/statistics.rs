@@ -87,7 +87,14 @@ pub fn snmp(kernel: &Kernel) -> String {
     const TCP: &str = "RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets \
         CurrEstab InSegs OutSegs RetransSegs InErrs OutRsts InCsumErrors";
     let v4 = kernel.network.stack.counters().family(Family::V4);
-    let forwarding = if interfaces::routing(kernel).forwards(Family::V4) { 1 } else { 2 };
+    let forwarding = if interfaces::routing(kernel)
+        .settings(tidelock_net::routing::ALL_INTERFACES)
+        .is_some_and(|all| all.forwards.v4)
+    {
+        1
+    } else {
+        2
+    };
     let settings = [("Forwarding", forwarding), ("DefaultTTL", DEFAULT_HOP_LIMIT.into())];
     let (ip, udp) = ([&settings[..], &ip_columns(kernel, Family::V4)].concat(), udp_columns(v4));
     [

@@ -89,7 +89,7 @@ impl Routing {
         let is_v4 = new.local.is_ipv4();
         if !is_v4 && interface.mtu < super::MIN_V6_MTU {
             return Err(Error::Invalid);
-        } else if !is_v4 && !interface.has_ipv6 {
+        } else if !is_v4 && !interface.settings.has_ipv6 {
             return Err(Error::AccessDenied);
         }
         let is_same = |old: &Address| {
@@ -156,14 +156,25 @@ impl Routing {
         while self.remove_address(&is_meant).is_ok() {}
     }
 
-    /// A primary address takes its secondary ones with it.
+    /// A primary address takes its secondary ones with it, unless the first of those is promoted.
     pub(super) fn remove_address_at(&mut self, place: usize) {
         let gone = self.addresses[place].clone();
-        if !gone.is_secondary() {
-            self.remove_addresses(|other| other.is_secondary() && other.shares_network_with(&gone));
+        let follows = |other: &Address| {
+            other.is_secondary() && !gone.is_secondary() && other.shares_network_with(&gone)
+        };
+        if !self.in_force(gone.interface, |settings| settings.promotes_secondaries) {
+            self.remove_addresses(follows);
         }
-        let mut orphans = self.routes_of(&gone);
+        let (mut orphans, mut heirs) = (
+            self.routes_of(&gone),
+            Vec::from_iter(self.addresses.iter().filter(|it| follows(it)).cloned()),
+        );
         self.addresses.retain(|other| *other != gone);
+        if let Some(heir) = heirs.first_mut() {
+            self.addresses.retain(|other| other != heir);
+            heir.flags &= !Address::SECONDARY;
+            self.addresses.insert(self.place_for(heir), heir.clone());
+        }
         for other in &self.addresses {
             let needed = self.routes_of(other);
             orphans.retain(|orphan| !needed.contains(orphan));
@@ -179,6 +190,12 @@ impl Routing {
         }
         if self.owner_of(gone.local).is_none() {
             self.forget_source(gone.local);
+        }
+        if let Some(heir) = heirs.first() {
+            self.note(Entry::Address(heir.clone()), false);
+        }
+        for heir in &heirs {
+            self.add_routes_of(heir);
         }
         if gone.local.is_ipv4() && !self.addresses_on(gone.interface).any(|it| it.local.is_ipv4()) {
             self.drop_v4_routes_by(gone.interface, scope::NOWHERE);

@@ -12,7 +12,7 @@ use tidelock_protocol::world::ipv6_for;
 use super::prefix::is_link_local;
 use super::{
     Address, ETHERNET_INDEX, Insertion, Interface, InterfaceKind, LOOPBACK_INDEX, NextHop, Prefix,
-    Route, RouteKind, Routing,
+    Route, RouteKind, Routing, Settings,
 };
 use crate::PerFamily;
 
@@ -60,19 +60,14 @@ impl Attachment {
 impl Routing {
     pub(crate) fn new(attachment: Attachment) -> Self {
         let [a, b, c, d] = attachment.v4.octets();
-        let forwards = PerFamily::both(attachment.is_router);
-        let template = Interface { forwards, ..Interface::blank() };
-        let new = |index, name: &str, kind| Interface {
-            index,
-            name: name.into(),
-            kind,
-            ..template.clone()
-        };
+        let settings =
+            Settings { forwards: PerFamily::both(attachment.is_router), ..Settings::USUAL };
+        let new = |index, name, kind| Interface::new(index, name, kind, settings);
         let loopback =
             Interface { mtu: 65_536, ..new(LOOPBACK_INDEX, "lo", InterfaceKind::Loopback) };
         let ethernet = Interface {
             mtu: attachment.mtu,
-            has_ipv6: attachment.has_ipv6,
+            settings: Settings { has_ipv6: attachment.has_ipv6, ..settings },
             // Locally administered, and as unique as the host's address.
             hardware_address: [2, 0, a, b, c, d],
             ..new(ETHERNET_INDEX, "eth0", InterfaceKind::Ethernet)
@@ -91,8 +86,9 @@ impl Routing {
             path_mtus: BTreeMap::new(),
             attaches_at: Instant::NEVER,
             last_index: ETHERNET_INDEX,
-            forwards,
-            template,
+            settings_of_all: settings,
+            settings_of_new: settings,
+            filters_sources: false,
             changes: Vec::new(),
         };
         routing.change_interface(LOOPBACK_INDEX, |loopback| loopback.is_up = true);

@@ -8,10 +8,13 @@ use tidelock_protocol::packet::MTU;
 use tidelock_protocol::world::link_local_for;
 
 use super::{Address, Entry, Routing, Target, scope};
-use crate::{Family, PerFamily};
+use crate::PerFamily;
 
 pub const LOOPBACK_INDEX: u32 = 1;
 pub const ETHERNET_INDEX: u32 = 2;
+/// What stands for an index in the settings that Linux calls `all` and `default`.
+pub const ALL_INTERFACES: u32 = 0;
+pub const NEW_INTERFACES: u32 = u32::MAX;
 
 /// RFC 8200, section 5. An interface with a lower MTU has no IPv6.
 pub const MIN_V6_MTU: u32 = 1280;
@@ -49,29 +52,46 @@ pub struct Interface {
     /// `txqueuelen`.
     pub queue_packets: u32,
     pub hardware_address: [u8; 6],
-    /// Its `forwarding` settings.
+    pub settings: Settings,
+}
+
+/// What `/proc/sys/net` has for each interface.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Settings {
     pub forwards: PerFamily<bool>,
-    /// The opposite of its `disable_ipv6`.
+    /// The opposite of `disable_ipv6`.
     pub has_ipv6: bool,
-    /// Whether it gets a link-local address when it comes up: its `addr_gen_mode` is not `none`.
+    /// Whether it gets a link-local address when it comes up: `addr_gen_mode` is not `none`.
     pub makes_link_local: bool,
+    /// `rp_filter`: 1 if the way back to a packet's source must be by this interface, and 2 if there only must be one.
+    pub reverse_path_filter: u8,
+    /// Whether a secondary address takes the place of its primary one when that goes.
+    pub promotes_secondaries: bool,
+}
+
+impl Settings {
+    pub(super) const USUAL: Self = Self {
+        forwards: PerFamily::both(false),
+        has_ipv6: true,
+        makes_link_local: true,
+        reverse_path_filter: 0,
+        promotes_secondaries: false,
+    };
 }
 
 impl Interface {
-    pub(super) fn blank() -> Self {
+    pub(super) fn new(index: u32, name: &str, kind: InterfaceKind, settings: Settings) -> Self {
         Self {
-            index: 0,
-            name: Box::default(),
-            kind: InterfaceKind::Ethernet,
+            index,
+            name: name.into(),
+            kind,
             is_up: false,
             has_carrier: true,
             toggled_flags: 0,
             mtu: MTU as u32,
             queue_packets: 1000,
             hardware_address: [0; 6],
-            forwards: PerFamily::both(false),
-            has_ipv6: true,
-            makes_link_local: true,
+            settings,
         }
     }
 
@@ -84,13 +104,12 @@ impl Interface {
     }
 
     pub fn can_have_ipv6(&self) -> bool {
-        self.has_ipv6 && self.mtu >= MIN_V6_MTU
+        self.settings.has_ipv6 && self.mtu >= MIN_V6_MTU
     }
 
     /// What netlink says of it. Its settings under `/proc/sys` are no part of that.
     fn as_announced(&self) -> Self {
-        let Self { forwards, has_ipv6, makes_link_local, .. } = Self::blank();
-        Self { forwards, has_ipv6, makes_link_local, ..self.clone() }
+        Self { settings: Settings::USUAL, ..self.clone() }
     }
 }
 
@@ -107,34 +126,42 @@ impl Routing {
         self.interfaces.iter().find(|interface| interface.name.as_bytes() == name)
     }
 
-    /// The settings that a new interface starts with.
-    pub fn template(&self) -> &Interface {
-        &self.template
-    }
-
-    pub fn template_mut(&mut self) -> &mut Interface {
-        &mut self.template
-    }
-
-    pub fn forwards(&self, family: Family) -> bool {
-        if family == Family::V4 { self.forwards.v4 } else { self.forwards.v6 }
-    }
-
-    /// As on Linux, a change sets the same for each interface, and for those to come.
-    pub fn set_forwarding(&mut self, family: Family, is_on: bool) {
-        if family == Family::V6 || self.forwards.v4 != is_on {
-            let interfaces = self.interfaces.iter_mut().chain([&mut self.template]);
-            for forwards in interfaces.map(|each| &mut each.forwards).chain([&mut self.forwards]) {
-                *forwards.of_mut(family) = is_on;
-            }
+    /// Those of the interface with this index, or of [`ALL_INTERFACES`] or [`NEW_INTERFACES`].
+    pub fn settings(&self, index: u32) -> Option<Settings> {
+        match index {
+            ALL_INTERFACES => Some(self.settings_of_all),
+            NEW_INTERFACES => Some(self.settings_of_new),
+            _ => self.interface(index).map(|interface| interface.settings),
         }
+    }
+
+    pub fn change_settings(&mut self, index: u32, change: impl FnOnce(&mut Settings)) {
+        match index {
+            ALL_INTERFACES => change(&mut self.settings_of_all),
+            NEW_INTERFACES => change(&mut self.settings_of_new),
+            _ => self.change_interface(index, |interface| change(&mut interface.settings)),
+        }
+    }
+
+    /// The same, and a change for all interfaces is also made to each, and to those to come.
+    pub fn spread_settings(&mut self, index: u32, change: impl Fn(&mut Settings)) {
+        let each = self.interfaces.iter().map(|interface| interface.index).chain([NEW_INTERFACES]);
+        for index in Vec::from_iter(each.filter(|_| index == ALL_INTERFACES).chain([index])) {
+            self.change_settings(index, &change);
+        }
+    }
+
+    /// The higher of what an interface and all interfaces have for a setting.
+    pub(super) fn in_force<T: Ord>(&self, index: u32, setting: fn(Settings) -> T) -> T {
+        setting(self.settings(index).unwrap_or(self.settings_of_all))
+            .max(setting(self.settings_of_all))
     }
 
     /// Returns the index of the new interface, which is down. No interface has its `name` yet.
     pub fn add_interface(&mut self, name: &str, kind: InterfaceKind) -> u32 {
         self.last_index += 1;
         let (index, [a, b, c, d]) = (self.last_index, self.attachment.v4.octets());
-        let mut new = Interface { index, name: name.into(), kind, ..self.template.clone() };
+        let mut new = Interface::new(index, name, kind, self.settings_of_new);
         match kind {
             InterfaceKind::Tunnel(_) => new.queue_packets = 500,
             _ => new.hardware_address = [2, index as u8, a, b, c, d],
@@ -212,7 +239,7 @@ impl Routing {
         };
         if interface.can_have_ipv6() {
             self.add_multicast_route(index);
-            if interface.makes_link_local {
+            if interface.settings.makes_link_local {
                 _ = self.add_address(Address::new(index, link_local.into(), 64), false);
             }
         }

@@ -105,6 +105,24 @@ impl Routing {
         routes.find(|route| route.kind == RouteKind::Local).map(|route| route.hop.interface)
     }
 
+    /// Whether `rp_filter` drops a packet that has come by the interface `arrival`: Linux's `fib_validate_source`.
+    #[inline]
+    pub(crate) fn filters(&self, source: IpAddr, arrival: u32) -> bool {
+        if !self.filters_sources
+            || source.is_ipv6()
+            || source.is_unspecified()
+            || self.is_resolver(source)
+        {
+            return false;
+        }
+        match (self.in_force(arrival, |it| it.reverse_path_filter), self.route(&Query::to(source)))
+        {
+            (0, _) => false,
+            (1, Ok((back, _))) => !back.uses(arrival),
+            (_, back) => back.is_err(),
+        }
+    }
+
     pub fn is_resolver(&self, address: IpAddr) -> bool {
         self.attachment.resolver.is_some_and(|resolver| address == resolver)
     }

@@ -22,7 +22,8 @@ use tidelock_protocol::{Instant, Span};
 pub use self::addresses::Address;
 pub use self::attachment::{Attachment, GATEWAY_V4, GATEWAY_V6};
 pub use self::interfaces::{
-    ETHERNET_INDEX, Interface, InterfaceKind, LOOPBACK_INDEX, MIN_V6_MTU, TunnelMode,
+    ALL_INTERFACES, ETHERNET_INDEX, Interface, InterfaceKind, LOOPBACK_INDEX, MIN_V6_MTU,
+    NEW_INTERFACES, Settings, TunnelMode,
 };
 pub use self::lookup::{Exit, Query, Way};
 pub use self::next_hops::{NextHopObject, Target};
@@ -70,6 +71,8 @@ pub struct Routing {
     primary: PerFamily<Option<IpAddr>>,
     /// When an address or a path's MTU next runs out, or the link comes back.
     next_expiry: Instant,
+    /// Whether any interface checks the way back to a packet's source.
+    filters_sources: bool,
     attachment: Attachment,
     /// By [`Route::key`], and then in the order in which they are tried.
     routes: Vec<Route>,
@@ -87,10 +90,8 @@ pub struct Routing {
     /// When `eth0` gets its link back, after a move.
     attaches_at: Instant,
     last_index: u32,
-    /// `net.ipv4.ip_forward`, and `net.ipv6.conf.all.forwarding`.
-    forwards: PerFamily<bool>,
-    /// What a new interface starts with: `net.*.conf.default`.
-    template: Interface,
+    settings_of_all: Settings,
+    settings_of_new: Settings,
     changes: Vec<Change>,
 }
 
@@ -113,6 +114,9 @@ impl Routing {
         let Attachment { v4, v6, .. } = self.attachment;
         let own = |address| Some(address).filter(|&address| self.owner_of(address).is_some());
         self.primary = PerFamily { v4: own(v4.into()), v6: own(v6.into()) };
+        let mut filters =
+            self.interfaces.iter().map(|it| self.in_force(it.index, |it| it.reverse_path_filter));
+        self.filters_sources = filters.any(|mode| mode != 0);
         let addresses = self.addresses.iter().map(|address| address.valid_until);
         let ends = addresses.chain(self.path_mtus.values().map(|&(_, until)| until));
         self.next_expiry = ends.fold(self.attaches_at, Instant::min);

@@ -236,7 +236,7 @@ impl Routing {
         let interface = self.interface(hop.interface).ok_or(Error::NoDevice)?;
         if !is_v4 && interface.mtu < super::MIN_V6_MTU {
             Err(Error::NoDevice)
-        } else if !is_v4 && !interface.has_ipv6 {
+        } else if !is_v4 && !interface.settings.has_ipv6 {
             Err(Error::AccessDenied)
         } else if !interface.is_up && route.scope != scope::HOST {
             Err(Error::NetworkDown)

@@ -70,7 +70,7 @@ impl Stack {
             _ if is_by_lo => None,
             _ => Some(self.routing.way(query)?),
         }
-        .ok_or(Error::NetworkUnreachable)
+        .ok_or(if destination.is_ipv4() { Error::OtherInterface } else { Error::NetworkUnreachable })
     }
 
     /// The index of the only interface by which [`Self::send_datagram`] could send, if it named none. There is none

@@ -5,10 +5,10 @@ use core::net::IpAddr;
 use tidelock_protocol::packet::MTU;
 
 use super::Stack;
-use crate::routing::{Exit, Query, RouteKind, has_link_scope};
+use crate::Error;
+use crate::routing::{ALL_INTERFACES, Exit, Query, RouteKind, has_link_scope};
 use crate::wire::icmp::version_of;
 use crate::wire::{self, IpHeader};
-use crate::{Error, Family};
 
 impl Stack {
     /// `packet` has come by the interface `self.arrival`, and has this `header` and `payload`.
@@ -16,10 +16,10 @@ impl Stack {
     pub(super) fn forward(&mut self, packet: &[u8], header: IpHeader, payload: &[u8]) {
         let IpHeader { source, destination, .. } = header;
         let (routing, icmp) = (&self.routing, version_of(destination));
-        let is_router = match destination {
-            IpAddr::V4(_) => routing.interface(self.arrival).is_some_and(|by| by.forwards.v4),
-            IpAddr::V6(_) => routing.forwards(Family::V6),
-        };
+        // IPv6 looks only at the setting for all interfaces.
+        let settings =
+            routing.settings(if destination.is_ipv4() { self.arrival } else { ALL_INTERFACES });
+        let is_router = settings.is_some_and(|settings| settings.forwards.towards(destination));
         let stays_on_link = |address| matches!(address, IpAddr::V6(it) if has_link_scope(it));
         if !is_router || stays_on_link(source) || stays_on_link(destination) {
             self.counters.towards(destination).in_addr_errors += 1;

@@ -54,6 +54,9 @@ impl Stack {
         let Some((header, payload)) = IpHeader::parse(packet) else { return };
         self.arrival = from_outside.unwrap_or(self.arrival);
         self.counters.towards(header.destination).received.add(packet.len());
+        if from_outside.is_some_and(|arrival| self.routing.filters(header.source, arrival)) {
+            return;
+        }
         match self.routing.kind_of(header.destination) {
             Some(RouteKind::Local) => {}
             Some(_) if self.admit_for_group(&header, packet.len(), from_outside) => {}

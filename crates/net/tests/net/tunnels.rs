@@ -3,7 +3,7 @@
 use core::net::IpAddr;
 
 use proptest::prelude::*;
-use tidelock_net::routing::{Address, InterfaceKind, TunnelMode};
+use tidelock_net::routing::{ALL_INTERFACES, Address, InterfaceKind, TunnelMode};
 use tidelock_net::wire::{self, Fragment, IpHeader};
 use tidelock_net::{ETHERNET_INDEX, Family, Options, Protocol, Stack};
 use tidelock_protocol::Span;
@@ -19,8 +19,10 @@ fn add_tunnel(stack: &mut Stack, number: u8, mtu: u32) -> u32 {
         for is_v4 in [true, false] {
             let own = Address::new(index, host(is_v4, number, 1), if is_v4 { 24 } else { 64 });
             _ = routing.add_address(own, false);
-            routing.set_forwarding(if is_v4 { Family::V4 } else { Family::V6 }, true);
         }
+        routing.spread_settings(ALL_INTERFACES, |settings| {
+            (settings.forwards.v4, settings.forwards.v6) = (true, true)
+        });
         index
     })
 }

@@ -19,7 +19,7 @@ impl Variant<'_> {
         let faults = self
             .faults
             .iter()
-            .filter(|it| !it.sets_date())
+            .filter(|it| !it.sets_date() && it.fault.edge.is_none())
             .map(|it| &it.fault)
             .filter(|it| self.fault(it).is_some() && !self.is_brief_delay(it));
         let sides = faults.flat_map(|it| [Some(it.hosts.as_ref()), it.peers.as_ref().map(Some)]);

@@ -132,9 +132,9 @@ fn an_attribute_is_obeyed_refused_or_listed_as_having_no_effect() {
     };
     let problem = |text: &str| crate::try_resolve(text, 1).err().map(|error| error.to_string());
     assert_eq!(problem(&with("label \"far\" label \"away\"")), None);
-    let shaped = with("bandwidth \"10 Mbit\"");
-    assert!(problem(&shaped).unwrap().contains("`bandwidth` would have no effect"));
-    assert_eq!(problem(&shaped.replace("type: gml", "type: gml\n    ignore: [bandwidth]")), None);
+    let shaped = with("capacity \"10 Mbit\"");
+    assert!(problem(&shaped).unwrap().contains("`capacity` would have no effect"));
+    assert_eq!(problem(&shaped.replace("type: gml", "type: gml\n    ignore: [capacity]")), None);
     assert!(problem(&with("latency \"1 ms\"")).unwrap().contains("`latency` is given twice"));
     assert!(problem(&with("] ] graph [ node [ id 0")).unwrap().contains("a second graph"));
 }

@@ -88,10 +88,7 @@ pub fn send(
         {
             Err(Error::unsupported("sendmsg:IPV6_RECVPATHMTU", Errno::EMSGSIZE))
         }
-        Err(error) => Err(match peer(kernel) {
-            Some(peer) => inet.stop_if_linux_sends(kernel, "sendmsg", peer, error),
-            None => error.into(),
-        }),
+        Err(error) => Err(inet.stop_if_linux_sends(kernel, "sendmsg", error)),
     }
 }
 

@@ -11,7 +11,6 @@ pub(super) mod stream;
 use core::net::{IpAddr, SocketAddr};
 
 use linux_raw_sys::net::{AF_UNSPEC, SO_ZEROCOPY, SOL_SOCKET};
-use tidelock_net::routing::Query;
 use tidelock_net::{self as net, Family, LOOPBACK_INDEX, Protocol, Queues, SocketId, State};
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::{HostFault, ipv4_for};
@@ -76,7 +75,7 @@ fn is_on_a_link(kernel: &Kernel, index: u32) -> bool {
 }
 
 fn errno_of(error: net::Error) -> Errno {
-    Errno::new(error as i32)
+    if error == net::Error::OtherInterface { Errno::ENETUNREACH } else { Errno::new(error as i32) }
 }
 
 impl From<net::Error> for Error {
@@ -128,26 +127,13 @@ impl Inet {
 
     /// Linux sends from an address that isn't the host's under `IP_TRANSPARENT`, and over IPv4 by a
     /// chosen interface whatever the routes say. The stack refuses both with `error`.
-    fn stop_if_linux_sends(
-        &self,
-        kernel: &Kernel,
-        call: &str,
-        peer: SocketAddr,
-        error: net::Error,
-    ) -> Error {
-        let (options, to) = (kernel.network.stack.options(self.id), peer.ip().to_canonical());
-        let is_bound = options.device == LOOPBACK_INDEX
-            || !self.is_stream()
-                && interfaces::routing(kernel).is_group(to)
-                && interfaces::routing(kernel).way(Query::to(to)).is_ok()
-            || options.device != 0 && interfaces::routing(kernel).is_own(to);
+    fn stop_if_linux_sends(&self, kernel: &Kernel, call: &str, error: net::Error) -> Error {
+        let options = kernel.network.stack.options(self.id);
         let feature = match error {
             net::Error::NetworkUnreachable | net::Error::Invalid if options.transparent => {
                 "IP_TRANSPARENT"
             }
-            net::Error::NetworkUnreachable if to.is_ipv4() && is_bound && !options.v6_only => {
-                "other_interface"
-            }
+            net::Error::OtherInterface => "other_interface",
             _ => return error.into(),
         };
         Error::unsupported(format!("{call}:{feature}"), Errno::ENETUNREACH)
@@ -255,7 +241,7 @@ impl Endpoint for Inet {
                     return Err(Error::unsupported("connect:other_interface", Errno::ENETUNREACH));
                 }
                 let connected = kernel.network.stack.connect(kernel.now, self.id, peer);
-                connected.map_err(|error| self.stop_if_linux_sends(kernel, "connect", peer, error))
+                connected.map_err(|error| self.stop_if_linux_sends(kernel, "connect", error))
             }
         }
     }

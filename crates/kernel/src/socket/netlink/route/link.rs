@@ -3,7 +3,7 @@
 use linux_raw_sys::net::AF_INET6;
 use linux_raw_sys::netlink::*;
 use tidelock_net::Family;
-use tidelock_net::routing::{Interface, InterfaceKind, TunnelMode};
+use tidelock_net::routing::{ALL_INTERFACES, Interface, InterfaceKind, NEW_INTERFACES, TunnelMode};
 
 use super::{allow_only, family_of, lacking, unspecified, with_zero};
 use crate::prelude::*;
@@ -37,10 +37,10 @@ pub fn list_settings(kernel: &Kernel, versions: impl Iterator<Item = bool>) -> V
     let routing = interfaces::routing(kernel);
     let of_family = |is_v4| {
         let (family, number) = (Family::of(unspecified(is_v4)), family_of(unspecified(is_v4)));
-        let forwards = move |interface: &Interface| *{ interface.forwards }.of_mut(family);
-        let each = routing.interfaces().iter().map(move |it| (it.index as i32, forwards(it)));
-        let all_and_default = [(-1, routing.forwards(family)), (-2, forwards(routing.template()))];
-        each.chain(all_and_default).map(move |(index, is_on)| {
+        let each = routing.interfaces().iter().map(|it| (it.index as i32, it.index));
+        each.chain([(-1, ALL_INTERFACES), (-2, NEW_INTERFACES)]).map(move |(index, key)| {
+            let is_on =
+                routing.settings(key).is_some_and(|mut settings| *settings.forwards.of_mut(family));
             let record = Record::new(RTM_NEWNETCONF as u16, &u32::from(number));
             record.with(NETCONFA_IFINDEX, &index).with(NETCONFA_FORWARDING, &u32::from(is_on))
         })

@@ -71,6 +71,7 @@ pub fn answer(kernel: &mut Kernel, request: &Request, is_strict: bool) -> Result
         ("RTM_NEWNEXTHOP", _) => done(next_hop::add(kernel, request)),
         ("RTM_DELNEXTHOP", _) => done(next_hop::delete(kernel, request)),
         ("RTM_GETNETCONF", true) => Ok(link::list_settings(kernel, versions)),
+        ("RTM_NEWNEIGH", _) if asks_to_resolve(request) => Ok(Vec::new()),
         ("RTM_GETRULE", true) => Ok(rule::list(kernel, versions)),
         ("RTM_NEWRULE", _) => done(rule::add(kernel, request)),
         ("RTM_DELRULE", _) => done(rule::delete(kernel, request)),
@@ -100,6 +101,13 @@ pub fn announcement(kernel: &Kernel, change: &Change) -> (Record, u32) {
     };
     // The type that deletes an entry follows the type that adds it.
     (Record { kind: record.kind + u16::from(change.is_gone), ..record }, group as u32)
+}
+
+/// Whether a request about a neighbour only has Linux look for its hardware address, which a host needn't do.
+fn asks_to_resolve(request: &Request) -> bool {
+    const NTF_USE: u8 = 1;
+    // The flags of an `ndmsg`.
+    request.body.get(10).is_some_and(|flags| flags & NTF_USE != 0)
 }
 
 fn insertion(request: &Request) -> Insertion {

@@ -29,3 +29,35 @@ Wrong guesses:
 
 - `IFA_F_NODAD` looked like the way to make Linux's side repeatable. It did the opposite: the address is then not shown as tentative, though its route still comes later.
 - `ip link add` said `Command "add" is unknown`. It first sends an empty `RTM_NEWLINK`, and falls back to ioctls unless the answer is `ENODEV`.
+
+## Shared bottlenecks
+
+A sender fixes its packet's time of arrival, so no queue can lie between two hosts. Each direction of an edge is therefore a host.
+
+| question | options | choice |
+|---|---|---|
+| the edge's latency | as the host's own, which counts on the way in and on the way out; half in each of two routes | the routes. With the first, a route of no length leads to the edge, which leaves the hosts of that node no lookahead |
+| its place in the scenario | an entry among the hosts, like a NAT; hosts of the world only | the world only. Otherwise "all other hosts" of a partition would hold the edges, and cut off two hosts of one side from each other |
+| how the edge knows where a packet is going | a field in every envelope; from the packet's addresses | the addresses, so that no other scenario pays. The price is that a packet for an address which a program has added can't cross |
+| a partition across an edge | on each hop, as at a NAT; at the sender, by the packet's ends | at the sender, so a scenario needn't name edges |
+
+Eight transfers of 50 Mbit/s cost 15.2, 13.2 and 13.0 core-s across an edge of 1 Gbit/s, and 12.5, 10.6 and 11.9 without a bandwidth, in turn: twice the hops, and 11% more wake-ups.
+That was the quick build, on a machine with a load of 200.
+
+A wrong guess: the first test expected a TCP flow to fill the edge's other direction. It got 2.7 of 4 Mbit/s, since its acknowledgments wait in the full queue, which is first in, first out.
+
+## Roaming
+
+The world already led all of a host's spare addresses to it, and a notice told the others of a move. That notice now names the new NAT too, and what a host has heard overrides the
+world's table. The other way was a timeline of NATs in the world, as for links, but then neither an order nor chaos could have moved a host.
+
+## What real programs needed
+
+| program | beyond TUN and the tables |
+|---|---|
+| wireguard-go, tinc, OpenVPN, socat, babeld, BIRD's BGP | nothing |
+| nebula | `SO_MEMINFO` |
+| BIRD's OSPF | raw sockets of any protocol |
+| FRR | next hops as objects, a BPF filter on its netlink socket, `ICMPV6_FILTER`, `RTM_GETNETCONF`, `IP_HDRINCL`, and a request to resolve a neighbour |
+| `wg-quick` | `absent: ["sendmsg:RTM_NEWLINK"]`, since it first asks for the kernel's own WireGuard |
+| keepalived | packet sockets, which are still missing |

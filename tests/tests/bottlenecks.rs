@@ -32,9 +32,15 @@ fn run(scenario: &str) -> Bench {
     bench
 }
 
-fn kilobits(bench: &Bench, host: &str) -> u64 {
-    let report: Value = bench.output("run", host, "stdout").parse().unwrap();
-    report["end"]["sum_received"]["bytes"].as_u64().unwrap() * 8 / 10_000
+/// The rates of the two eastward flows, and what has arrived of the westward one in each of its ten seconds, in kbit/s.
+fn kilobits(bench: &Bench) -> [u64; 3] {
+    let received = |host, key: &str| {
+        let report: Value = bench.output("run", host, "stdout").parse().unwrap();
+        report["end"]["sum_received"][key].as_f64().unwrap() as u64
+    };
+    let [first, second] =
+        ["source0", "source1"].map(|host| received(host, "bits_per_second") / 1000);
+    [first, second, received("returner", "bytes") * 8 / 10_000]
 }
 
 /// The network of [`ROW`], in which `a` in the west pings `b` in the east five times, once a second.
@@ -60,8 +66,7 @@ fn round_trips(bench: &Bench) -> Vec<(u32, u32)> {
 #[test]
 fn flows_share_the_slowest_edge_evenly_and_each_direction_is_its_own() {
     let bench = run(ROW);
-    let [first, second, back] =
-        ["source0", "source1", "returner"].map(|host| kilobits(&bench, host));
+    let [first, second, back] = kilobits(&bench);
     assert!((3500..=3860).contains(&(first + second)), "{first} and {second}");
     assert!(first.abs_diff(second) < 400, "{first} and {second}");
     assert!((3400..=3860).contains(&back), "{back}");
@@ -76,8 +81,7 @@ fn a_fault_narrows_one_direction_of_an_edge() {
     let fault =
         "faults: [{ do: link, edge: [middle, 2], one_way: true, at: 0s, bandwidth: 1Mbit }]";
     let bench = run(&format!("{ROW}{fault}"));
-    let [first, second, back] =
-        ["source0", "source1", "returner"].map(|host| kilobits(&bench, host));
+    let [first, second, back] = kilobits(&bench);
     assert!((700..=965).contains(&(first + second)) && back > 3400, "{first}, {second} and {back}");
 }
 

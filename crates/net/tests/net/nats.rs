@@ -34,7 +34,7 @@ fn host(nat: Option<NatPlan>, behind: Option<usize>) -> NetworkPlan {
 
 fn behind(nat: NatPlan) -> Network {
     let inside = host(None, Some(NAT));
-    let plans = [host(None, None), host(Some(nat), None), inside, inside];
+    let plans = [host(None, None), host(Some(nat), None), inside.clone(), inside];
     Network::with_plans(1, &plans.map(|plan| (link(5, 100), plan)))
 }
 

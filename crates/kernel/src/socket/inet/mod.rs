@@ -11,7 +11,7 @@ pub(super) mod stream;
 use core::net::{IpAddr, SocketAddr};
 
 use linux_raw_sys::net::{AF_UNSPEC, SO_ZEROCOPY, SOL_SOCKET};
-use tidelock_net::{self as net, Family, LOOPBACK_INDEX, Protocol, Queues, SocketId, State};
+use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::{HostFault, ipv4_for};
 

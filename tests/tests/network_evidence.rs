@@ -25,6 +25,9 @@ fn spellings(kind: FaultKind) -> &'static [&'static str] {
         DiskFull | IoError | FailedSync | TornWrites | SlowDisk | HungDisk => &[],
         Corrupt | Truncate | LoseFile | Wipe | Crash | ClockJump | ClockSkew => &[],
         Repair | DropCache | Sync | Heal | Quiet => &[],
+        // A ring needs four hosts, and is made of firewalls.
+        Ring | Survey | ReadOnlyDisk | Evict | SkewChoices => &[],
+        Churn => &[],
     }
 }
 

@@ -209,6 +209,7 @@ fn manifest() -> Manifest {
         settings: Settings {
             draws_of_format_7: true,
             defaults_of_format_9: true,
+            edition_of_format_10: true,
             date_ns: Some(Default::default()),
             watched: [1].into(),
             fork: Some(String::new()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::{Baseline, Comparison, Kinds, Known, Rate, Strategy};
 use regex::Regex;
 use tidelock_report::Tested;
+use tidelock_scenario::Untried;
 use tidelock_sweep::{Choice, Guide, History, Policy, RunName, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 
@@ -197,6 +198,17 @@ impl Tally {
             };
         }
         text + comparison + &self.status()
+    }
+
+    /// Returns whole lines on what chaos has not tried. There are none unless all runs have passed.
+    pub fn untried(&self, untried: &Untried) -> String {
+        let Totals { finds, tested, .. } = &self.totals;
+        let phrases = untried.phrases(|kind| tested.faults.contains_key(&kind.name()));
+        if !finds.is_empty() || phrases.is_empty() {
+            return String::new();
+        }
+        let lines = phrases.iter().map(|phrase| format!("  {phrase}\n"));
+        format!("not tried:\n{}", String::from_iter(lines))
     }
 
     pub fn has_found_only_others(&self) -> bool {

@@ -103,6 +103,8 @@ pub trait Hooks {
     fn on_disk_wait(&mut self, since: Instant);
     /// The caller gets an error because of `fault`.
     fn on_disk_error(&mut self, fault: DiskFault);
+    /// Returns what the Antithesis SDK gets in place of the random number `fair`.
+    fn skew_choice(&mut self, fair: u64) -> u64;
     /// The caller's write waits for the device, as a sync does.
     fn on_synchronous_write(&mut self);
 

@@ -66,6 +66,8 @@ pub enum Notice<'a> {
     Claim { address: core::net::IpAddr, is_held: bool },
     /// As `Moved`, and the sender is now `behind` that NAT, or none.
     Roamed { address: u32, behind: Option<crate::HostId> },
+    /// The sender's [survey](crate::world::HostFault::Survey) has ended, and has counted so many packets.
+    Surveyed { packets: u32 },
 }
 
 /// Why a run ends before its stop time.

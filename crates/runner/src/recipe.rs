@@ -38,6 +38,7 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<Settings> {
         fork: fork.as_ref().map(ToString::to_string),
         draws_of_format_7: scenario.edition() == Edition::UntilFormat7,
         defaults_of_format_9: scenario.edition() == Edition::UntilFormat9,
+        edition_of_format_10: scenario.edition() == Edition::UntilFormat10,
         date_ns: Some(scenario.date().start()),
         ..Settings::default()
     })
@@ -90,6 +91,8 @@ fn edition_of(Manifest { format, settings, .. }: &Manifest) -> Edition {
         Edition::UntilFormat7
     } else if settings.date_ns.is_none() || settings.defaults_of_format_9 {
         Edition::UntilFormat9
+    } else if *format <= 10 || settings.edition_of_format_10 {
+        Edition::UntilFormat10
     } else {
         Edition::Current
     }

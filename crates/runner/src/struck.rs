@@ -49,20 +49,25 @@ pub fn origin(world: World<'_>, hosts: &[HostSummary]) -> Option<Instant> {
     world.fault_origin().or(hosts.iter().find_map(|host| host.fault_origin))
 }
 
-/// Hosts carry out as firewalls a listed partition that may have to be healed.
+/// Hosts carry out as firewalls a ring, and a listed partition that may have to be healed.
 fn of_hosts(
     resolved: &Resolved,
     hosts: &[HostSummary],
 ) -> impl Iterator<Item = (Instant, FaultKind)> {
+    let listed = resolved.listed_faults.iter();
     let partitions =
-        resolved.listed_faults.iter().filter(|fault| fault.kind == FaultKind::Partition);
-    let parts = partitions.flat_map(|partition| &partition.timed);
+        listed.filter(|fault| matches!(fault.kind, FaultKind::Partition | FaultKind::Ring));
+    let parts = partitions.flat_map(|listed| listed.timed.iter().map(|part| (part, listed.kind)));
     (0..).map(HostId).zip(hosts).flat_map(move |(id, host)| {
         let own = Vec::from_iter(
-            parts.clone().filter(|(other, _)| *other == id).map(|(_, part)| part.fault),
+            parts
+                .clone()
+                .filter(|((other, _), _)| *other == id)
+                .map(|((_, part), kind)| (part.fault, kind)),
         );
         faults_on(host).map(move |(at, fault)| {
-            (at, if own.contains(&fault) { FaultKind::Partition } else { kind_of(fault) })
+            let listed = own.iter().find(|&&(part, _)| part == fault);
+            (at, listed.map_or(kind_of(fault), |&(_, kind)| kind))
         })
     })
 }
@@ -71,7 +76,8 @@ fn faults_on(host: &HostSummary) -> impl Iterator<Item = (Instant, HostFault)> {
     let hits = host.strikes.iter().filter(|&&(at, strike)| finds_target(host, at, strike));
     // Those strikes have only the first of the holds.
     let on_target = host.faults_on_target.iter().copied();
-    hits.map(|&(at, strike)| (at, strike.fault)).chain(on_target)
+    let all = hits.map(|&(at, strike)| (at, strike.fault)).chain(on_target);
+    all.filter(|(_, fault)| !matches!(fault, HostFault::Survey { .. }))
 }
 
 /// Returns a test of whether a host is ever up in a time that counts from the [`origin`], and before the run's `end`.

@@ -8,17 +8,19 @@ pub enum Edition {
     /// As `UntilFormat9`. Also, a listed fault's streams go only by its kind and its times, a call or
     /// a line picks once for the run, and triggers are in the order of their starts.
     UntilFormat7,
-    /// Every run starts in 2000, and any file that puts all hosts on a graph has Shadow's defaults. A branch
+    /// As `UntilFormat10`. Also, every run starts in 2000, and any file that puts all hosts on a graph has Shadow's defaults. A branch
     /// keeps the programs' random bytes, and chaos may restart a host any number of times. Placeholders
     /// have no arithmetic, and a string of arguments is split within them.
     UntilFormat9,
+    /// All seeds of chaos have mixed failures, with no long outages, rings, read-only disks or skewed choices.
+    UntilFormat10,
     Current,
 }
 
 impl Edition {
     /// Writes into `document` the defaults that have changed since, so that its variants have them too.
     pub(crate) fn apply_to(self, document: &mut Document) {
-        if self == Self::Current {
+        if self > Self::UntilFormat9 {
             return;
         }
         document.general.date.get_or_insert(Date::SHADOWS);

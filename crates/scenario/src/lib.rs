@@ -42,7 +42,7 @@ use std::{fs, io};
 use tidelock_protocol::{HostId, Instant};
 
 pub use crate::allowances::{Allowance, EndFacts, ReportFacts, without_numbers};
-pub use crate::chaos::Course;
+pub use crate::chaos::{Course, Untried};
 pub use crate::checks::{Check, Checker, Pattern, Requirement, check_signatures, checker_commands};
 pub use crate::composer::SETUP_PLACE;
 pub use crate::dns::is_dns_name;

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
-const DEFAULT_LATENCY: Span = Span::from_micros(500);
+pub(crate) const DEFAULT_LATENCY: Span = Span::from_micros(500);
 const DEFAULT_BANDWIDTH: Bandwidth = Bandwidth(1_000_000_000);
 /// Linux's `vm.dirty_expire_centisecs`.
 const DEFAULT_DIRTY_EXPIRE: Span = Span::from_secs(30);
@@ -70,7 +70,7 @@ pub fn resolve(
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
     let listed_faults = faults::listed(document, hosts, &drawn, &events)?;
-    let events = events.into_iter().zip(chaos::plans(scenario.edition, document, hosts, seed)?);
+    let events = events.into_iter().zip(chaos::plans(scenario, seed)?);
 
     let mut builder = WorldBuilder::new(seed, document.stop_time());
     builder.set_routes(&network.routes);
@@ -185,7 +185,7 @@ pub fn normal_links(scenario: &Scenario, seed: u64) -> Vec<Conditions> {
 }
 
 /// Whether a check or a sign of readiness needs what Antithesis's SDK says on `host`.
-fn hears_assertions(scenario: &Scenario, host: HostId) -> bool {
+pub(crate) fn hears_assertions(scenario: &Scenario, host: HostId) -> bool {
     let is_about_them = |check: &Check| {
         matches!(check.requirement, Requirement::Assertions)
             && check.hosts.binary_search(&host).is_ok()

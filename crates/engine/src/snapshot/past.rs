@@ -8,7 +8,7 @@
 use tidelock_protocol::counted::Metering;
 use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Rule};
 use tidelock_protocol::world::strike::{Site, Trigger, TriggeredFault};
-use tidelock_protocol::world::{DiskFault, HostPlan, World};
+use tidelock_protocol::world::{HostPlan, World};
 use tidelock_protocol::{Instant, Span};
 
 /// Returns bytes that are equal for two worlds only if their runs are the same before `at`.
@@ -62,10 +62,7 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
 
 /// What a host takes from faults that are still to come.
 fn foreknowledge(plan: &HostPlan) -> impl Iterator<Item = u8> + use<> {
-    let may_fail_syncs =
-        plan.possible_faults().any(|fault| fault.disk_fault() == Some(DiskFault::FailedSync));
-    let may_lose_power = plan.may_lose_power();
-    let answers = [may_lose_power, may_lose_power || may_fail_syncs, plan.chaos.rules.is_empty()];
+    let answers = [plan.may_lose_power(), plan.must_follow_device(), plan.chaos.rules.is_empty()];
     // These decide which passes a host counts from its start.
     let has_site = |test: fn(&Site) -> bool| {
         plan.triggered

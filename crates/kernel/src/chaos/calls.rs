@@ -7,7 +7,7 @@ use syscalls::Sysno;
 use tidelock_protocol::world::strike::{Calls, Cue, Phase, Site};
 
 use super::rarity::Role;
-use super::{Chaos, rules, short, triggers};
+use super::{Chaos, rules, short, starts, triggers};
 use crate::prelude::*;
 use crate::schedule::{self, Call, ThreadContext};
 use crate::syscall;
@@ -106,7 +106,8 @@ fn pass(kernel: &mut Kernel, phase: Phase, number: Sysno) {
         }
         let is_start = is_first_site && kernel.tid().0 == kernel.pid().0;
         triggers::on_pass(kernel, site, passes.pass);
-        rules::on_pass(kernel, &rules::Pass { site, cue, role, is_start, passes: passes.weighed });
+        let (position, passes) = (starts::count(kernel, site, number, role), passes.weighed);
+        rules::on_pass(kernel, &rules::Pass { site, cue, role, is_start, position, passes });
     }
 }
 

@@ -8,10 +8,13 @@
 //! A host with neither has no [`Chaos`], and pays one comparison for each report.
 
 mod calls;
+mod choices;
 mod lines;
+mod ranks;
 mod rarity;
 mod rules;
 mod short;
+mod starts;
 mod triggers;
 
 use tidelock_protocol::HostId;
@@ -21,7 +24,9 @@ use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{HostFault, HostPlan, TimedFault};
 
 pub use self::calls::{after_call, before_attempt, on_synchronous_write};
+pub use self::choices::skew_choice;
 pub use self::lines::on_output;
+pub use self::ranks::note_survey;
 pub use self::rules::{follow_plan, next_event, strike_on_time};
 pub use self::short::{cut_read, cut_write};
 pub use self::triggers::on_matching_line;
@@ -35,6 +40,8 @@ pub struct Chaos {
     rules: rules::Rules,
     triggers: triggers::Triggers,
     lines: lines::Lines,
+    starts: starts::Starts,
+    surveys: ranks::Surveys,
     threads: IdMap<Tid, calls::ThreadState>,
 }
 
@@ -46,6 +53,8 @@ impl Chaos {
                 rules: rules::Rules::default(),
                 triggers: triggers::Triggers::new(&plan.triggered),
                 lines: lines::Lines::default(),
+                starts: starts::Starts::default(),
+                surveys: ranks::Surveys::default(),
                 threads: IdMap::default(),
             })
         })

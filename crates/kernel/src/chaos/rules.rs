@@ -13,11 +13,10 @@ use tidelock_protocol::world::strike::{Cue, Peers, Phase, Site, Strike};
 
 use super::Chaos;
 use super::rarity::{Role, Sites, spread};
+use super::starts::{Position, Step, recovering_since};
 use crate::prelude::*;
 use crate::supervisor::{self, installation};
 
-/// For this long after a restart, a process is taken to be recovering.
-const RECOVERY: Span = Span::from_secs(1);
 /// A strike costs as much real time as several syscalls. So that chaos adds little to the cost of
 /// even an idle host, a rule for delays gets this many strikes for free, and after that one for
 /// each [`CALLS_PER_STRIKE`] calls.
@@ -46,6 +45,8 @@ struct Active {
     transfers: u32,
     /// In calls.
     budget: u64,
+    /// The latest start that the rule has seen, and the step of it at which the rule strikes, if any.
+    chosen_step: Option<(Instant, Option<u32>)>,
 }
 
 /// What keeps the strikes of all rules together within the scenario's bounds.
@@ -65,6 +66,7 @@ pub struct Pass {
     pub cue: Cue,
     pub role: Role,
     pub is_start: bool,
+    pub position: Position,
     pub passes: u32,
 }
 
@@ -101,7 +103,9 @@ impl Active {
     fn new(rule: &Rule) -> Self {
         let random = Random::new(rule.seed, "", "rule");
         let budget = FREE_STRIKES * CALLS_PER_STRIKE;
-        let mut active = Self { rule: rule.clone(), random, next: rule.from, transfers: 0, budget };
+        let (next, chosen_step) = (rule.from, None);
+        let mut active =
+            Self { rule: rule.clone(), random, next, transfers: 0, budget, chosen_step };
         if rule.aim == Aim::Time {
             active.wait_from(rule.from);
         }
@@ -152,6 +156,17 @@ impl Active {
             && u128::from(draw) * u128::from(share) <= u128::from(elapsed.as_nanos())
             && self.rule.max_chance.happens(&mut self.random)
     }
+
+    /// Draws one step for each start, and returns whether `step` is that one.
+    fn chooses_step(&mut self, step: Step) -> bool {
+        if self.chosen_step.is_none_or(|(began, _)| began != step.began) {
+            let number =
+                step.number + self.random.below((step.expected - step.number).into()) as u32;
+            let strikes = self.rule.max_chance.happens(&mut self.random);
+            self.chosen_step = Some((step.began, strikes.then_some(number)));
+        }
+        self.chosen_step == Some((step.began, Some(step.number)))
+    }
 }
 
 impl Pass {
@@ -194,12 +209,15 @@ pub fn next_event(kernel: &Kernel) -> Instant {
 
 /// Begins and ends rules, and hands the supervisor the strikes that are due now.
 pub fn strike_on_time(kernel: &mut Kernel) {
-    let (now, Some(Chaos { rules, .. })) = (kernel.now, kernel.chaos.as_deref_mut()) else {
+    let (now, Some(Chaos { rules, surveys, .. })) = (kernel.now, kernel.chaos.as_deref_mut())
+    else {
         return;
     };
     rules.active.retain(|active| now < active.rule.until);
     while let Some(rule) = kernel.plan.chaos.rules.get(rules.begun).filter(|it| it.from <= now) {
-        rules.active.push(Active::new(rule));
+        if rule.rank.is_none_or(|rank| surveys.give(kernel.host, rank)) {
+            rules.active.push(Active::new(rule));
+        }
         rules.begun += 1;
     }
     for place in 0..rules.active.len() {
@@ -209,9 +227,10 @@ pub fn strike_on_time(kernel: &mut Kernel) {
         let processes = supervisor::active_places(kernel);
         let choice = active(kernel, place).random.below(processes.len() as u64);
         let mut end = now;
-        // A NAT has no processes, and its faults name none.
-        let process =
-            processes.get(choice as usize).copied().or(kernel.plan.network.nat.map(|_| 0));
+        // A NAT has no processes, and its faults name none. A host that is down is surveyed too.
+        let is_survey = matches!(active(kernel, place).rule.faults[..], [HostFault::Survey { .. }]);
+        let needs_none = is_survey || kernel.plan.network.nat.is_some();
+        let process = processes.get(choice as usize).copied().or(needs_none.then_some(0));
         if let Some(process) = process.filter(|_| has_begun(kernel)) {
             for strike in draw(kernel, place, Cue::Time, now) {
                 end = now + strike.lasts.unwrap_or_default();
@@ -237,11 +256,16 @@ pub fn on_pass(kernel: &mut Kernel, pass: &Pass) {
         let Chaos { rules, sites, .. } = Chaos::of(kernel);
         let active = &mut rules.active[place];
         let aim = active.rule.aim;
-        if let Some(rivals) = pass.rivals(aim, sites)
-            && (active.next..active.rule.until).contains(&now)
-            && active.chooses(elapsed, u64::from(rivals) * u64::from(pass.passes))
-            && (aim != Aim::Recovery || is_recovering(kernel))
-        {
+        let is_chosen = (active.next..active.rule.until).contains(&now)
+            && match aim {
+                Aim::Step(steps) => {
+                    pass.position.among(steps).is_some_and(|step| active.chooses_step(step))
+                }
+                _ => pass.rivals(aim, sites).is_some_and(|rivals| {
+                    active.chooses(elapsed, u64::from(rivals) * u64::from(pass.passes))
+                }),
+            };
+        if is_chosen && (aim != Aim::Recovery || recovering_since(kernel).is_some()) {
             strike_caller(kernel, place, pass.cue, now);
         }
     }
@@ -302,11 +326,6 @@ fn open_places(kernel: &mut Kernel) -> Range<usize> {
     if has_begun(kernel) { 0..Chaos::of(kernel).rules.active.len() } else { 0..0 }
 }
 
-fn is_recovering(kernel: &mut Kernel) -> bool {
-    let origin = kernel.process().origin;
-    supervisor::restarted_at(kernel, origin).is_some_and(|at| kernel.now < at + RECOVERY)
-}
-
 fn strike_caller(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) {
     for strike in draw(kernel, place, cue, at) {
         // A program's start passes many rare sites in a row, whose stalls would add up without a
@@ -342,10 +361,11 @@ fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike>
         let fault = with_target(fault, peer.map_or(Peers::ALL, Peers::only), &mut active.random);
         // Errors end halfway to their repair, so that a program that tries again succeeds and goes on.
         let is_repaired =
-            matches!(fault, HostFault::Disk(_)) && active.rule.faults.contains(&HostFault::Repair);
+            fault.disk_fault().is_some() && active.rule.faults.contains(&HostFault::Repair);
         let lasts =
             if is_repaired { Span::from_micros(lasts.as_micros().div_ceil(2)) } else { lasts };
-        let is_instant = matches!(fault, HostFault::Reset { .. } | HostFault::Damage { .. });
+        let is_instant =
+            matches!(fault, HostFault::Reset { .. } | HostFault::Damage { .. } | HostFault::Evict);
         let has_end = !is_instant && active.rule.over_by < Instant::NEVER;
         Strike { cue, fault, lasts: has_end.then_some(lasts) }
     };
@@ -359,7 +379,9 @@ fn with_target(mut fault: HostFault, recent_peer: Peers, random: &mut Random) ->
         HostFault::Clog { flows, .. } | HostFault::Reset { flows, .. } => {
             flows.connection = flows.connection.map(|_| 1 + random.below(CONNECTIONS) as u32);
         }
-        HostFault::Damage { draw, .. } => *draw = random.draw() as u32,
+        HostFault::Damage { draw, .. } | HostFault::FlakyDisk { draw, .. } => {
+            *draw = random.draw() as u32
+        }
         _ => {}
     }
     fault

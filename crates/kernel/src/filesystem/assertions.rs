@@ -11,6 +11,8 @@ use crate::prelude::*;
 
 /// The option of `prctl` by which the library reports. It needs no descriptor, path or permission.
 pub const PR_REPORT_ASSERTION: u32 = u32::from_be_bytes(*b"TLAS");
+/// The fourth argument of the library's `getrandom`, by which a fault knows the SDK's choices from other draws.
+pub const CHOICE_MARK: u32 = u32::from_be_bytes(*b"TLCH");
 const PIECE_BYTES: u64 = 64 << 10;
 
 pub fn is_their_file(kernel: &Kernel, dentry: &Dentry) -> bool {
@@ -51,11 +53,14 @@ pub fn library() -> Vec<u8> {
         &call(__NR_prctl),
         &[0xc3],
     ];
-    let random: [&[u8]; 4] = [
+    let random: [&[u8]; 7] = [
         &[0x50, 0x48, 0x89, 0xe7],       // push rax; mov rdi, rsp
         &[0xbe, 8, 0, 0, 0, 0x31, 0xd2], // mov esi, 8; xor edx, edx
+        &[0x41, 0xba],                   // mov r10d, the mark
+        &CHOICE_MARK.to_le_bytes(),
         &call(__NR_getrandom),
-        &[0x58, 0xc3], // pop rax; ret
+        &[0x45, 0x31, 0xd2], // xor r10d, r10d
+        &[0x58, 0xc3],       // pop rax; ret
     ];
     // lea rax, [the zeros]; ret
     let address_of_zero = [[0x48, 0x8d, 0x05, 1, 0, 0, 0, 0xc3], [0; 8]].concat();

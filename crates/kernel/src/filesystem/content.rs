@@ -29,6 +29,8 @@ pub struct Content {
     pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
     pub(super) writeback_errors: WritebackErrors,
+    /// See [`disk::cold`].
+    pub(super) cold: rangemap::RangeSet<u64>,
     pub(super) head: super::texts::Head,
 }
 
@@ -54,6 +56,7 @@ const SEAL_RETRY: Span = Span::from_millis(10);
 impl Content {
     pub fn body(image: Image) -> Body {
         Body::Regular(RefCell::new(Self {
+            cold: rangemap::RangeSet::new(),
             image,
             blocks: None,
             seals: F_SEAL_SEAL,
@@ -103,6 +106,7 @@ impl Dentry {
 
     /// `may_write_shared` is for a shared mapping that is writable or could be made so.
     pub fn pages(&self, kernel: &mut Kernel, may_write_shared: bool) -> Result<Pages> {
+        disk::cold::warm(self, disk::WHOLE_FILE);
         let file = self.regular().ok_or(Errno::ENODEV)?;
         kernel.on_file_read(self.number);
         if may_write_shared {

@@ -258,6 +258,7 @@ impl Object for RegularHandle {
         if done > 0 {
             if !is_direct {
                 self.dentry.note_cached(start..start + done);
+                disk::cold::note_read(&self.dentry, start..start + done);
             }
             kernel.on_file_read(self.dentry.number);
             texts::on_read(kernel, file, &self.dentry, start..start + done);

@@ -80,6 +80,8 @@ pub struct Filesystem {
     disk_errors: disk::faults::WritebackErrors,
     /// On which calls wait for a slow or hung disk, once one has.
     device_channel: Option<Channel>,
+    /// How many calls have met a fault that fails only a share of them.
+    flaky_calls: u64,
     inodes_created: u64,
     /// The names that guests have added less those that they have removed.
     names_added: u64,

@@ -294,7 +294,7 @@ fn require_vacant(kernel: &mut Kernel, last: &Last, is_for_dir: bool) -> Result<
     Ok(room::require_name(kernel, &last.dir)?)
 }
 
-fn require_writable(kernel: &Kernel, dir: &Dentry) -> Result<(), Errno> {
+fn require_writable(kernel: &mut Kernel, dir: &Dentry) -> Result<(), Errno> {
     if dir.is_removed() {
         return Err(Errno::ENOENT);
     }
@@ -304,7 +304,7 @@ fn require_writable(kernel: &Kernel, dir: &Dentry) -> Result<(), Errno> {
 }
 
 fn require_removable(
-    kernel: &Kernel,
+    kernel: &mut Kernel,
     dir: &Dentry,
     dentry: &Dentry,
     wants_dir: bool,

@@ -67,6 +67,7 @@ pub fn mount(kernel: &mut Kernel, old: Filesystem) {
     mounts::remount(kernel);
     for dentry in all_dentries(&kernel.filesystem) {
         dentry.opens.set(0);
+        disk::cold::evict_all(&dentry);
         dentry
             .regular()
             .inspect(|it| it.content.borrow_mut().writeback_errors = Default::default());

@@ -122,6 +122,7 @@ impl Regular<'_> {
         if bytes.end > Extent::BYTES {
             return Err(Errno::EFBIG);
         }
+        faults::before_change(kernel, self.dentry)?;
         faults::meet(kernel, self.dentry, DiskFault::IoError)?;
         let Some(page) = Supply::now(kernel).first_refused_page(self.dentry, bytes.clone()) else {
             return Ok(bytes);

@@ -156,6 +156,7 @@ impl Statx {
 impl StatFs {
     pub fn of(kernel: &mut Kernel, dentry: &Dentry) -> Self {
         const VALID_AND_NOATIME: u64 = 0x20 | 0x400;
+        const ST_RDONLY: u64 = 1;
         let (total_bytes, most_free_bytes) = super::sizes::room_of_tmpfs(kernel, dentry)
             .unwrap_or((room::total_bytes(kernel, dentry.volume), u64::MAX));
         let blocks = if dentry.volume.stores_files() { total_bytes / BLOCK_BYTES } else { 0 };
@@ -164,6 +165,7 @@ impl StatFs {
         let free_bytes =
             if is_full { 0 } else { room::Account::of(kernel, dentry.volume).free_bytes() };
         let free_blocks = blocks.min(free_bytes.min(most_free_bytes) / BLOCK_BYTES);
+        let is_read_only = super::disk::faults::meet(kernel, dentry, DiskFault::ReadOnly).is_err();
         let magic = match (&dentry.body, dentry.kind()) {
             (Body::Foreign(_), S_IFIFO) => PIPEFS_MAGIC,
             (Body::Foreign(_), S_IFSOCK) => SOCKFS_MAGIC,
@@ -180,7 +182,7 @@ impl StatFs {
             id: dentry.device(),
             name_bytes: super::directory::NAME_BYTES as u64,
             fragment_bytes: BLOCK_BYTES,
-            flags: VALID_AND_NOATIME,
+            flags: VALID_AND_NOATIME | if is_read_only { ST_RDONLY } else { 0 },
             unused: [0; 4],
         }
     }

@@ -143,6 +143,10 @@ impl Hooks for Kernel {
         supervisor::on_target_found(self, fault);
     }
 
+    fn skew_choice(&mut self, fair: u64) -> u64 {
+        chaos::skew_choice(self, fair)
+    }
+
     fn on_disk_wait(&mut self, since: Instant) {
         supervisor::note_disk_wait(self, since);
     }

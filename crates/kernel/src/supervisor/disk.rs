@@ -21,8 +21,7 @@ pub fn name_of(fault: HostFault) -> Option<&'static str> {
 pub fn disk_faults(kernel: &Kernel) -> impl Iterator<Item = HostFault> {
     // A control takes away only the errors, so that nothing else differs from the run.
     let is_sound = || kernel.plan.sound_disk_from.is_some_and(|from| from <= kernel.now);
-    let faults = kernel.supervisor.faults.in_force().map(|(fault, _)| fault);
-    faults.filter(move |&fault| {
+    super::faults_in_force(kernel).filter(move |&fault| {
         name_of(fault).is_some() && !(fault.disk_fault().is_some() && is_sound())
     })
 }

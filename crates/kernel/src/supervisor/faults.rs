@@ -284,6 +284,7 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         }
         HostFault::Disk(_)
         | HostFault::FileFault { .. }
+        | HostFault::FlakyDisk { .. }
         | HostFault::SlowDisk { .. }
         | HostFault::HungDisk { .. } => {
             kernel.supervisor.faults.keep(fault, until);
@@ -315,6 +316,19 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         }
         HostFault::Rollout { order } => orders::roll_out(kernel, order),
         HostFault::Sync => disk::sync_all(kernel),
+        HostFault::Evict => {
+            record(kernel, "evict the clean pages");
+            // Only a lack of memory for the lost pages can fail this, and those then stay cached.
+            disk::faults::drop_caches(kernel).ok();
+        }
+        HostFault::SkewChoices { .. } => {
+            kernel.supervisor.faults.keep(fault, until);
+            targets::expect(kernel, fault);
+        }
+        HostFault::Survey { peers } => {
+            kernel.supervisor.faults.keep(fault, until);
+            kernel.network.begin_survey(peers);
+        }
         HostFault::HoldIn | HostFault::HoldOut { .. } => {
             if kernel.network.strike(kernel.now, fault, until) {
                 targets::hit(kernel, fault);
@@ -348,6 +362,12 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
             record(kernel, "DNS works")
         }
         HostFault::Repair => repair(kernel),
+        HostFault::Survey { peers } => {
+            let packets = kernel.network.end_survey(peers);
+            for peer in kernel.world.hosts().filter(|&host| peers.contains(host)) {
+                notice::send(kernel, peer, Notice::Surveyed { packets });
+            }
+        }
         HostFault::DropCache if kernel.supervisor.faults.has_lost_pages => {
             record(kernel, "sync and reboot, to drop the pages that were lost");
             disk::sync_all(kernel);
@@ -359,6 +379,7 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
         }
         HostFault::Disk(_)
         | HostFault::FileFault { .. }
+        | HostFault::FlakyDisk { .. }
         | HostFault::SlowDisk { .. }
         | HostFault::HungDisk { .. }
             if kernel.supervisor.faults.until(fault).is_none() =>
@@ -492,6 +513,9 @@ fn record_disk_fault(kernel: &mut Kernel, fault: HostFault, verb: &str) {
     let mut text = String::from(super::disk::name_of(fault).unwrap_or_default());
     if let HostFault::SlowDisk { latency, .. } = fault {
         text += &format!(" by {latency}");
+    }
+    if let HostFault::FlakyDisk { .. } = fault {
+        text += " of some calls";
     }
     if let patterns @ [_, ..] = kernel.plan.patterns_of(fault.files()) {
         text += &format!(" for {}", patterns.join(", "));

@@ -185,6 +185,13 @@ pub fn note_stall(kernel: &mut Kernel, until: Instant) {
     service::service(kernel, place).start.holds.add(now..until, now);
 }
 
+/// Oldest first.
+pub fn faults_in_force(
+    kernel: &Kernel,
+) -> impl Iterator<Item = tidelock_protocol::world::HostFault> {
+    kernel.supervisor.faults.in_force().map(|(fault, _)| fault)
+}
+
 /// The places in the plan of the processes whose code can run.
 pub fn active_places(kernel: &Kernel) -> Vec<u32> {
     kernel.supervisor.places().filter(|&place| service::view(kernel, place).0.is_active()).collect()

@@ -74,6 +74,9 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
         Notice::Shared { number, path, change, bytes } => {
             crate::filesystem::mirror::repeat(kernel, (source, number), path, change, bytes)
         }
+        Notice::Surveyed { packets } => {
+            return crate::chaos::note_survey(kernel, source, sent, packets);
+        }
         Notice::Pod(state) => return kernel.network.follow_pod(source, state),
         Notice::Moved { address } => {
             return kernel.network.follow_move(kernel.now, source, address.into());

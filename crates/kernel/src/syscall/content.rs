@@ -54,7 +54,9 @@ fn ftruncate(kernel: &mut Kernel, fd: Fd, size: i64) -> SyscallResult {
     if may_write && is_generated_file(&dentry) {
         return Ok(0);
     }
-    dentry.regular().filter(|_| may_write).ok_or(Errno::EINVAL)?.resize(kernel, size)?;
+    let file = dentry.regular().filter(|_| may_write).ok_or(Errno::EINVAL)?;
+    disk::faults::before_change(kernel, &dentry)?;
+    file.resize(kernel, size)?;
     Ok(0)
 }
 
@@ -93,6 +95,7 @@ fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -
         Errno::ENODEV
     })?;
     let bytes = offset as u64..offset.checked_add(length).ok_or(Errno::EFBIG)? as u64;
+    disk::faults::before_change(kernel, &dentry)?;
     let is_in_blocks = ((offset | length) as u64).is_multiple_of(PAGE_BYTES);
     match mode & !FALLOC_FL_KEEP_SIZE {
         FALLOC_FL_PUNCH_HOLE => file.punch(kernel, bytes)?,

@@ -87,7 +87,8 @@ fn move_between(
         if let Some(socket) = kernel.files[source.file].object_as::<Socket>() {
             source.ready_bytes = socket.bytes_to_splice(kernel)?;
         }
-        let ends = (Some(source.file), Some(sink.file));
+        let (file, offset) = (source.file, source.offset);
+        let ends = (Some(transfers::Source { file, offset, bytes: *bytes }), Some(sink.file));
         let outcome = transfers::with_delays(kernel, ends, |kernel| {
             pump(kernel, source, sink, Buffer::MAX_BYTES.min(*bytes), done)
         });

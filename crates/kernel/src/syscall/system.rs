@@ -78,6 +78,11 @@ fn getrandom(kernel: &mut Kernel, into: UserPtr<u8>, length: usize, flags: u32) 
     while buffer.remaining() > 0 {
         let piece = &mut piece[..buffer.remaining().min(256)];
         kernel.entropy().fill(piece);
+        if kernel.call().arguments[3] == u64::from(crate::filesystem::assertions::CHOICE_MARK)
+            && let Ok(number) = <&mut [u8; 8]>::try_from(&mut *piece)
+        {
+            *number = kernel.skew_choice(u64::from_le_bytes(*number)).to_le_bytes();
+        }
         match buffer.put_until_fault(&kernel.user, piece) {
             Err(error) if buffer.done() == 0 => return Err(error.into()),
             Ok(bytes) if bytes == piece.len() => {}

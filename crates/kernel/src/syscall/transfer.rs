@@ -7,7 +7,7 @@ use linux_raw_sys::general::{
 
 use super::texts;
 use crate::file::{EventFd, Facility, Transfer};
-use crate::filesystem::disk::transfers;
+use crate::filesystem::disk::{delays, transfers};
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
 use crate::user::IoVec;
@@ -80,7 +80,10 @@ fn attempt(
     open.flags |= file_flags(flags)?;
     let ends = match direction {
         _ if transfer.buffer.done() + transfer.buffer.remaining() == 0 => (None, None),
-        Read => (Some(file), None),
+        Read => {
+            let (offset, bytes) = (transfer.offset, transfer.buffer.remaining());
+            (Some(transfers::Source { file, offset, bytes }), None)
+        }
         Write => (None, Some(file)),
     };
     if ends.1.is_some() {
@@ -127,6 +130,9 @@ pub(super) fn check_no_wait(
         // It has no `write` at all, which Linux finds first.
         Write if open.is::<Queue>() => Ok(()),
         Write if is_cached || open.is::<EventFd>() => Err(Errno::EOPNOTSUPP),
+        Read if is_cached && open.dentry.iter().any(|it| delays::may_hold_up_read(kernel, it)) => {
+            Err(Errno::EAGAIN)
+        }
         _ if open.object.has(Facility::NoWait) => Ok(()),
         _ => Err(Errno::EOPNOTSUPP),
     }

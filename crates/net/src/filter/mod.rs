@@ -8,10 +8,10 @@ mod held;
 use alloc::vec::Vec;
 use core::net::SocketAddr;
 
-use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::strike::Ports;
+use tidelock_protocol::world::strike::{Peers, Ports};
+use tidelock_protocol::{HostId, Instant};
 
 pub use self::backlog::Backlog;
 pub use self::flow::{Flow, FlowReader};
@@ -27,6 +27,8 @@ pub struct Filter {
     pub outgoing: Backlog,
     /// Packets that have crossed the downlink, each with the number that its source gave it. A copy has none.
     pub incoming: HeldPackets<Option<u64>>,
+    /// Oldest first: the peers of each survey that is under way, and how many packets have gone to them.
+    pub surveys: Vec<(Peers, u32)>,
 }
 
 /// A firewall, a hold, an impairment or a failure of DNS.
@@ -64,6 +66,13 @@ impl Filter {
 
     pub fn in_force(&mut self, now: Instant, fault: HostFault) -> impl Iterator<Item = &mut Rule> {
         self.rules.iter_mut().filter(move |rule| rule.fault == fault && now < rule.until)
+    }
+
+    /// A packet has passed the filter on its way to `peer`.
+    pub fn count_packet_to(&mut self, peer: HostId) {
+        for (peers, packets) in &mut self.surveys {
+            *packets = packets.saturating_add(peers.contains(peer).into());
+        }
     }
 
     /// Has the outgoing packets whose holds have ended wait for the uplink.

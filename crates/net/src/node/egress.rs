@@ -23,7 +23,10 @@ impl Node<'_> {
             Action::Drop => self.discard(flow.peer, packet, Dropped::Partition, outside),
             Action::HoldUntil(release) => self.hold_back(now, release, flow, packet, outside),
             Action::Pass if is_behind => self.hold_back(now, now, flow, packet, outside),
-            Action::Pass => return false,
+            Action::Pass => {
+                self.filter().count_packet_to(flow.peer);
+                return false;
+            }
         }
         true
     }

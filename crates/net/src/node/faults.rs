@@ -53,6 +53,17 @@ impl Node<'_> {
         is_met
     }
 
+    pub fn begin_survey(&mut self, peers: Peers) {
+        self.filter().surveys.push((peers, 0));
+    }
+
+    /// Returns how many packets have gone to the `peers` since their oldest survey began.
+    pub fn end_survey(&mut self, peers: Peers) -> u32 {
+        let surveys = &mut self.filter().surveys;
+        let place = surveys.iter().position(|&(surveyed, _)| surveyed == peers);
+        place.map_or(0, |place| surveys.remove(place).1)
+    }
+
     /// Keeps all packets from the stack until the last [`HostFault::HoldIn`] ends.
     pub(super) fn follow_inward_holds(&mut self, now: Instant) {
         let Some(filter) = &mut self.filter else { return };

@@ -51,7 +51,7 @@ pub struct Rule {
     pub faults: Vec<HostFault>,
     /// The mean time from the end of one strike to the next.
     pub gap: Span,
-    /// The greatest chance of a strike at any one call or line.
+    /// The greatest chance of a strike at any one call or line, or in any one start.
     pub max_chance: Chance,
     /// A strike's length is drawn between these, log-uniformly.
     pub shortest: Span,
@@ -61,6 +61,26 @@ pub struct Rule {
     pub until: Instant,
     pub over_by: Instant,
     pub seed: u64,
+    /// If this is given, the rule strikes only on the host that has this rank.
+    pub rank: Option<Rank>,
+}
+
+/// A place among the members of a group, in order of how many packets each has sent to the others.
+///
+/// Each member gets every member's count from a [survey](HostFault::Survey), and no member has a rank
+/// until it has all the counts. So no two members can have the same rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rank {
+    /// The *hub*, which has sent the most, has place 0.
+    pub place: u32,
+    /// When the survey ended.
+    pub surveyed_at: Instant,
+    /// The lowest id of a member.
+    pub first: u32,
+    /// Bit N is set if the host with the id `first + N` is a member.
+    pub members: u32,
+    /// Decides the order of members with equal counts.
+    pub salt: u32,
 }
 
 impl Rule {
@@ -103,6 +123,16 @@ pub enum Aim {
     Lines,
     /// At TCP reads or writes that Linux could cut short.
     Transfers,
+    /// At one step of each restart of a process. Every step of a start is as likely as the next.
+    Step(Steps),
+}
+
+/// The steps of a start that a rule chooses from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Steps {
+    All,
+    /// Those that write, sync, rename, truncate or remove.
+    Changes,
 }
 
 /// Only so much of a line says what kind it is.

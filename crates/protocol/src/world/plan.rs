@@ -6,6 +6,7 @@ use core::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
+use super::Chance;
 use super::chaos::ChaosPlan;
 use super::conditions::Impairment;
 use super::lifecycle::{Barrier, Collection, Lifecycle, LineWatch, Version};
@@ -196,6 +197,15 @@ impl HostPlan {
             || !self.absences.is_empty()
     }
 
+    /// Whether a guest may come to notice what the device holds, and what only the page cache does.
+    pub fn must_follow_device(&self) -> bool {
+        self.may_lose_power()
+            || self.possible_faults().any(|fault| {
+                fault.disk_fault() == Some(DiskFault::FailedSync)
+                    || matches!(fault, HostFault::SlowDisk { .. } | HostFault::HungDisk { .. })
+            })
+    }
+
     /// Every fault that the scenario lists for the host, or that chaos may draw.
     pub fn possible_faults(&self) -> impl Iterator<Item = HostFault> {
         let drawn = self.chaos.rules.iter().flat_map(|rule| rule.faults.iter().copied());
@@ -344,6 +354,15 @@ pub enum HostFault {
     Rollout { order: u32 },
     /// The host takes the next of its addresses in that place, after a `gap` with no link. Its programs go on.
     Roam { to: super::network::Place, gap: Span },
+    /// It does no harm. The host counts the packets that it sends to these peers while the survey lasts, and
+    /// then tells each peer the count. Chaos finds the hub of a group in this way.
+    Survey { peers: Peers },
+    /// As `FileFault`, for a share of the calls. `draw` decides which.
+    FlakyDisk { fault: DiskFault, files: Files, share: Chance, draw: u32 },
+    /// The page cache loses the clean pages that nothing maps, as when memory is short.
+    Evict,
+    /// Choices that the Antithesis SDK makes among a few things mostly fall alike. `draw` decides how.
+    SkewChoices { draw: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -365,6 +384,8 @@ pub enum DiskFault {
     FailedSync,
     /// A power cut may leave a page with only some of its sectors written.
     TornWrites,
+    /// Changes and syncs fail with `EROFS`, as after ext4's `errors=remount-ro`.
+    ReadOnly,
 }
 
 impl DiskFault {
@@ -375,6 +396,7 @@ impl DiskFault {
             Self::IoError => "io_error",
             Self::FailedSync => "failed_sync",
             Self::TornWrites => "torn_writes",
+            Self::ReadOnly => "read_only_disk",
         }
     }
 }
@@ -414,6 +436,7 @@ impl HostFault {
             Self::SlowDisk { files, .. }
             | Self::HungDisk { files }
             | Self::FileFault { files, .. }
+            | Self::FlakyDisk { files, .. }
             | Self::Damage { files, .. }
             | Self::Wipe { files } => files,
             _ => Files::ALL,
@@ -435,6 +458,7 @@ impl HostFault {
     pub fn disk_fault(self) -> Option<DiskFault> {
         match self {
             Self::Disk(fault) | Self::FileFault { fault, .. } => Some(fault),
+            Self::FlakyDisk { fault, .. } => Some(fault),
             _ => None,
         }
     }

@@ -213,6 +213,7 @@ impl HostFault {
             Firewall { .. } | Clog { .. } | Impair { .. } | Reset { .. } => true,
             DnsFailure | HoldIn | HoldOut { .. } => true,
             Disk(_) | FileFault { .. } | SlowDisk { .. } | HungDisk { .. } | Damage { .. } => true,
+            FlakyDisk { .. } | SkewChoices { .. } => true,
             Wipe { files } => files != Files::ALL,
             // It is met once its last host is ready with the new version.
             Rollout { .. } => true,
@@ -223,6 +224,7 @@ impl HostFault {
             Roam { .. } => false,
             // These mend, and are welcome to find nothing wrong.
             Repair | DropCache | Heal | Quiet | Sync => false,
+            Survey { .. } | Evict => false,
         }
     }
 }

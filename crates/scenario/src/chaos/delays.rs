@@ -89,6 +89,7 @@ fn rule(
         until: epoch.time.end,
         over_by: bounds.between.end,
         seed: 0,
+        rank: None,
     }
 }
 

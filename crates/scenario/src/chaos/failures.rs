@@ -4,6 +4,8 @@
 //! down. So time is divided into *rounds* before the run. In each, at most `at_most` hosts of a group
 //! have the right to fail, and whatever they do is over when the round is.
 //!
+//! A seed has one [`Style`] of rounds. This file has what all styles share, and the *mixed* style.
+//!
 //! In an *aimed* round the victims first look for calls and lines to fail at, and then fail once more
 //! for the rest of the round. A *prompt* round has only that last failure, and starts the instant that
 //! the round before it ends, so it strikes before the previous victims have caught up. A failure that
@@ -20,14 +22,19 @@ use tidelock_protocol::{HostId, Instant, Span};
 
 use super::kinds::{Kind, Target};
 use super::mix::Mix;
+use super::outages::Outages;
+use super::recoveries::Recoveries;
 use super::{Bounds, Epoch, log_uniform, pick};
+use crate::Edition;
 use crate::error::Result;
 
-const MOMENT: Span = Span::from_micros(1);
+pub(super) const MOMENT: Span = Span::from_micros(1);
 /// A failure that flaps comes about so many times in its round.
 const FLAPS: Range<u64> = 3..24;
 /// No round is prompt while the average one has lasted less than so many of [`Mix::least_gap`].
 const GAPS_PER_ROUND: u64 = 4;
+/// One seed in so many has the kinds that only [few seeds](super::kinds::Weight::InFewSeeds) have.
+const SEEDS_PER_FULL_MIX: u64 = 3;
 /// A pool's members share so many restarts in a run, which are its dearest part. See journal/restart-limit.md.
 const RESTARTS_PER_POOL: u64 = 192;
 /// In a large pool, each member still gets so many.
@@ -36,8 +43,9 @@ const LEAST_RESTARTS_PER_HOST: u64 = 24;
 /// Hosts that share one `at_most`: those of a group, or all that are in none.
 pub(super) struct Pool {
     name: String,
-    members: Vec<HostId>,
-    at_most: u64,
+    /// In order of id.
+    pub members: Vec<HostId>,
+    pub at_most: u64,
     /// The members that may lose data. Nothing shows when a system has mended such a loss, so they
     /// are the same for the whole run, through all its branches.
     fragile: Vec<HostId>,
@@ -47,28 +55,52 @@ pub(super) struct Pool {
 
 /// What a victim of a round does, and where.
 #[derive(Clone)]
-struct Failure {
-    kind: Kind,
-    faults: Vec<HostFault>,
-    aim: Aim,
+pub(super) struct Failure {
+    pub kind: Kind,
+    pub faults: Vec<HostFault>,
+    pub aim: Aim,
 }
 
 #[derive(Clone)]
-struct Round {
+pub(super) struct Round {
     /// In order of id.
-    victims: Vec<HostId>,
-    /// When failures may begin.
-    aiming: Range<Instant>,
-    outage: Span,
-    end: Instant,
+    pub victims: Vec<HostId>,
+    /// When failures may begin. A branch that begins in this time keeps the victims.
+    pub aiming: Range<Instant>,
+    pub outage: Span,
+    pub end: Instant,
+}
+
+/// Each of the last two makes some bugs many times cheaper and most bugs dearer, so they have seeds of
+/// their own. See journal/wider-seeds.md.
+enum Style {
+    Mixed,
+    Outages(Outages),
+    Recoveries(Recoveries),
+}
+
+impl Style {
+    fn draw(bounds: &Bounds<'_>, pool: &Pool, mix: &Mix, random: &mut Random) -> Self {
+        // The mixed style gets about half of the CPU. A seed of recoveries costs twice as much as another.
+        let is_alone = bounds.hosts.all.len() == 1;
+        let style = match (random.below(16), is_alone) {
+            _ if bounds.edition < Edition::Current => None,
+            (0..6, false) => Outages::draw(bounds, pool, mix, random).map(Self::Outages),
+            (6..8, false) | (0..5, true) => {
+                Recoveries::draw(bounds, pool, random).map(Self::Recoveries)
+            }
+            _ => None,
+        };
+        style.unwrap_or(Self::Mixed)
+    }
 }
 
 /// Draws the failures of one pool in one epoch.
-struct Dealer<'a> {
-    bounds: &'a Bounds<'a>,
-    pool: &'a Pool,
-    mix: Mix,
-    random: Random,
+pub(super) struct Dealer<'a> {
+    pub bounds: &'a Bounds<'a>,
+    pub pool: &'a Pool,
+    pub mix: Mix,
+    pub random: Random,
     /// The end of the epoch. Only [`Self::add`] may look at it, or a branch would change its past.
     until: Instant,
     /// For each host.
@@ -97,8 +129,8 @@ pub(super) fn pools(bounds: &Bounds<'_>, seed: u64) -> Result<Vec<Pool>> {
 }
 
 impl Pool {
-    pub(super) fn members(&self) -> &[HostId] {
-        &self.members
+    pub(super) fn may_have(&self, hosts: &[HostId], kind: Kind) -> bool {
+        !kind.loses_data() || hosts.iter().all(|host| self.fragile.binary_search(host).is_ok())
     }
 
     /// For each member. A quarter of its restarts may come at once, and it earns the rest evenly, so that the last rounds have some too.
@@ -111,7 +143,10 @@ impl Pool {
     /// Adds the epoch's failures to the members' rules.
     pub(super) fn draw(&mut self, bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) {
         let mut random = epoch.stream(&self.name, "failures");
-        let mix = Mix::draw(bounds, &self.members, &mut random);
+        let has_all_kinds = bounds.edition == Edition::Current
+            && epoch.stream(&self.name, "kinds").below(SEEDS_PER_FULL_MIX) == 0;
+        let mix = Mix::draw(bounds, &self.members, has_all_kinds, &mut random);
+        let style = Style::draw(bounds, self, &mix, &mut epoch.stream(&self.name, "style"));
         if let Some(luck) = epoch.luck {
             random = Random::new(luck, &self.name, "failures");
         }
@@ -122,7 +157,13 @@ impl Pool {
                 .take_over(&Round { aiming: epoch.time.start..round.aiming.end, ..round.clone() });
         }
         for count in 0.. {
-            let Some(round) = dealer.next_round(latest.as_ref(), &epoch.time, count) else { break };
+            let (previous, time) = (latest.as_ref(), &epoch.time);
+            let round = match &style {
+                Style::Mixed => dealer.next_round(previous, time, count),
+                Style::Outages(outages) => outages.next_round(&mut dealer, previous, time),
+                Style::Recoveries(recoveries) => recoveries.next_round(&mut dealer, previous, time),
+            };
+            let Some(round) = round else { break };
             latest = Some(round);
         }
         if let Some(round) = latest.as_ref().filter(|_| bounds.chaos.may_stay) {
@@ -132,13 +173,18 @@ impl Pool {
     }
 }
 
-impl Failure {
-    /// For how long after a strike a process may still be shutting down.
-    fn grace(&self) -> Span {
-        match self.faults[..] {
-            [HostFault::GracefulRestart { grace, .. }] => grace,
-            _ => Span::ZERO,
-        }
+impl Round {
+    /// Returns the earliest moment of `time` at which a round may follow the `previous` one.
+    pub(super) fn free_after(previous: Option<&Self>, time: &Range<Instant>) -> Instant {
+        previous.map_or(Instant::ZERO, |round| round.end).max(time.start)
+    }
+}
+
+/// For how long after a strike with these `faults` a process may still be shutting down.
+pub(super) fn grace_of(faults: &[HostFault]) -> Span {
+    match faults {
+        [HostFault::GracefulRestart { grace, .. }] => *grace,
+        _ => Span::ZERO,
     }
 }
 
@@ -159,7 +205,7 @@ impl Dealer<'_> {
         time: &Range<Instant>,
         count: u64,
     ) -> Option<Round> {
-        let free = previous.map_or(Instant::ZERO, |round| round.end).max(time.start);
+        let free = Round::free_after(previous, time);
         let is_crowded = self.mix.least_gap * GAPS_PER_ROUND * count > free - time.start;
         let is_prompt = self.random.below(8) < self.mix.prompt_in_eight && !is_crowded;
         let wait = self.part_of(self.mix.aiming / 4);
@@ -173,13 +219,14 @@ impl Dealer<'_> {
         }
         let is_aimed = failures.iter().any(|failure| failure.aim != Aim::Once);
         let aiming = start..start + if is_aimed { self.mix.aiming } else { MOMENT };
-        let end = aiming.end + failures.iter().map(Failure::grace).fold(outage, Span::max);
+        let graces = failures.iter().map(|failure| grace_of(&failure.faults));
+        let end = aiming.end + graces.fold(outage, Span::max);
         let round = Round { victims, aiming, outage, end };
         self.add_round(&round, failures);
         Some(round)
     }
 
-    fn victims(&mut self, kind: Kind, previous: Option<&Round>) -> Vec<HostId> {
+    pub(super) fn victims(&mut self, kind: Kind, previous: Option<&Round>) -> Vec<HostId> {
         let (Pool { at_most, members, fragile, .. }, random) = (self.pool, &mut self.random);
         let count = if random.below(4) > 0 { *at_most } else { random.log_uniform(1, *at_most) };
         let all = if kind.loses_data() { fragile } else { members };
@@ -193,24 +240,45 @@ impl Dealer<'_> {
 
     /// A kind that all of these hosts may have.
     fn kind(&mut self, hosts: &[HostId]) -> Option<Kind> {
-        let are_fragile = hosts.iter().all(|host| self.pool.fragile.binary_search(host).is_ok());
-        self.mix.kinds.pick_if(&mut self.random, |kind| are_fragile || !kind.loses_data())
+        self.mix.kinds.pick_if(&mut self.random, |kind| self.pool.may_have(hosts, kind))
     }
 
     /// One for each victim. The first is of this `kind`, and in half of the rounds all are the same.
     fn failures(&mut self, kind: Kind, victims: &[HostId], outage: Span) -> Vec<Failure> {
-        let mut failures = vec![self.failure(kind, victims, outage); victims.len()];
+        let mut failures = self.alike(kind, victims, outage);
         if self.random.below(2) == 0 {
             for (failure, &victim) in failures.iter_mut().zip(victims).skip(1) {
                 let own = self.kind(&[victim]).unwrap_or(kind);
-                *failure = self.failure(own, victims, outage);
+                *failure = self.failure(own, victim, victims, outage);
             }
         }
         failures
     }
 
-    fn failure(&mut self, kind: Kind, victims: &[HostId], outage: Span) -> Failure {
-        let target = Target { bounds: self.bounds, members: &self.pool.members, victims };
+    /// One for each victim, all with the same draws.
+    fn alike(&mut self, kind: Kind, victims: &[HostId], outage: Span) -> Vec<Failure> {
+        let draws = self.random.clone();
+        let of_victim = |&victim| {
+            self.random = draws.clone();
+            self.failure(kind, victim, victims, outage)
+        };
+        victims.iter().map(of_victim).collect()
+    }
+
+    pub(super) fn failure(
+        &mut self,
+        kind: Kind,
+        victim: HostId,
+        victims: &[HostId],
+        outage: Span,
+    ) -> Failure {
+        let target = Target {
+            bounds: self.bounds,
+            members: &self.pool.members,
+            victims,
+            victim,
+            is_total: false,
+        };
         let faults = kind.faults(target, outage, &mut self.random);
         Failure { kind, faults, aim: self.mix.aim(kind, &mut self.random) }
     }
@@ -231,7 +299,13 @@ impl Dealer<'_> {
     }
 
     /// The rule by which a failure strikes while its round is aiming.
-    fn rule(&mut self, round: &Round, Failure { faults, aim, .. }: Failure, outage: Span) -> Rule {
+    pub(super) fn rule(
+        &mut self,
+        round: &Round,
+        faults: Vec<HostFault>,
+        aim: Aim,
+        outage: Span,
+    ) -> Rule {
         Rule {
             harm: Harm::Failure,
             aim,
@@ -244,12 +318,13 @@ impl Dealer<'_> {
             until: round.aiming.end,
             over_by: round.end.min(self.bounds.between.end),
             seed: self.random.draw(),
+            rank: None,
         }
     }
 
     fn add_failure(&mut self, victim: HostId, round: &Round, failure: Failure, outage: Span) {
-        let (kind, grace) = (failure.kind, failure.grace());
-        let mut rule = self.rule(round, failure, outage);
+        let Failure { kind, faults, aim } = failure;
+        let mut rule = self.rule(round, faults, aim, outage);
         let mut rules = Vec::new();
         if self.flaps(kind) {
             rule = self.flapping(rule);
@@ -265,10 +340,16 @@ impl Dealer<'_> {
             let seed = self.random.draw();
             rules.push(Rule { aim: Aim::Recovery, max_chance, seed, ..rule.clone() });
         }
-        let too_late = rule.from + (rule.over_by + Span::from_nanos(1) - (rule.from + grace));
         for rule in [rule].into_iter().chain(rules) {
-            self.add(victim, Rule { until: rule.until.min(too_late), ..rule });
+            self.add_with_grace(victim, rule);
         }
+    }
+
+    /// Adds as much of the rule as leaves each strike its grace before the round is over.
+    pub(super) fn add_with_grace(&mut self, victim: HostId, rule: Rule) {
+        let grace = grace_of(&rule.faults);
+        let too_late = rule.from + (rule.over_by + Span::from_nanos(1) - (rule.from + grace));
+        self.add(victim, Rule { until: rule.until.min(too_late), ..rule });
     }
 
     /// Draws whether a failure flaps. A reset takes no time, so it always does.
@@ -288,8 +369,9 @@ impl Dealer<'_> {
     fn add_second_fault(&mut self, victim: HostId, round: &Round) {
         let Some(kind) = self.mix.second_kinds.pick(&mut self.random) else { return };
         let longest = (round.end - round.aiming.start).min(self.bounds.longest_outage);
-        let failure = self.failure(kind, &round.victims, longest);
-        let rule = Rule { harm: Harm::Nuisance, ..self.rule(round, failure, longest) };
+        let failure = self.failure(kind, victim, &round.victims, longest);
+        let rule =
+            Rule { harm: Harm::Nuisance, ..self.rule(round, failure.faults, failure.aim, longest) };
         let rule = if self.flaps(kind) {
             self.flapping(rule)
         } else {
@@ -306,28 +388,27 @@ impl Dealer<'_> {
         let Range { start, end } = self.bounds.between;
         let aiming = start + (end - (start + MOMENT))..end;
         let round = Round { victims: victims.into(), aiming, outage: MOMENT, end };
-        let failure = Failure { aim: Aim::Once, ..self.failure(kind, victims, MOMENT) };
-        for &victim in victims {
-            let rule = self.rule(&round, failure.clone(), MOMENT);
+        for (&victim, failure) in victims.iter().zip(self.alike(kind, victims, MOMENT)) {
+            let rule = self.rule(&round, failure.faults, Aim::Once, MOMENT);
             self.add(victim, Rule { harm: Harm::Nuisance, over_by: Instant::NEVER, ..rule });
         }
     }
 
     /// Gives the victim as much of the rule as lies in the epoch.
-    fn add(&mut self, victim: HostId, rule: Rule) {
+    pub(super) fn add(&mut self, victim: HostId, rule: Rule) {
         let until = rule.until.min(self.until);
         if rule.from < until {
             self.rules[victim.index()].push(Rule { until, ..rule });
         }
     }
 
-    fn part_of(&mut self, whole: Span) -> Span {
+    pub(super) fn part_of(&mut self, whole: Span) -> Span {
         Span::from_micros(self.random.below(whole.as_micros()))
     }
 }
 
 /// So many of the hosts, in order of id.
-fn sample(mut hosts: Vec<HostId>, count: u64, random: &mut Random) -> Vec<HostId> {
+pub(super) fn sample<T: Ord>(mut hosts: Vec<T>, count: u64, random: &mut Random) -> Vec<T> {
     let mut next = || hosts.swap_remove(random.below(hosts.len() as u64) as usize);
     let mut chosen = Vec::from_iter((0..count).map(|_| next()));
     chosen.sort_unstable();

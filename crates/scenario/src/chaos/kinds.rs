@@ -10,6 +10,7 @@ use tidelock_protocol::{HostId, Span};
 
 use super::{Bounds, log_uniform, pick};
 use crate::document::{FaultKind, Preset, Signal};
+use crate::faults::ring::{self, Ring};
 use crate::faults::{hold, peer_ranges, usual_grace};
 
 const MIN_JUMP: Span = Span::from_millis(2);
@@ -19,6 +20,8 @@ const SKEW: Range<u64> = 100_000..50_000_000;
 const SLOWNESS_SHARE: Range<u64> = 8..1000;
 /// A lossy link drops one packet in so many.
 const PACKETS_PER_LOSS: Range<u64> = 2..50;
+/// A flaky disk fails one call in so many.
+const CALLS_PER_ERROR: Range<u64> = 2..32;
 /// A throttled processor is so many times slower.
 const SLOWDOWN: Range<u64> = 2..50;
 
@@ -41,6 +44,10 @@ pub(super) enum Kind {
     Damage,
     Wipe,
     OutOfMemory,
+    Ring,
+    ReadOnlyDisk,
+    FlakyDisk,
+    SlowReads,
 }
 
 pub(super) struct Traits {
@@ -52,6 +59,10 @@ pub(super) struct Traits {
     pub weight: Weight,
     /// Its weight as a second fault of the same victim.
     pub weight_as_second: u64,
+    /// Its weight as a [long outage](super::outages). Kinds that leave the victim its memory have the most.
+    pub weight_as_long: u64,
+    /// Its weight as a failure [during a recovery](super::recoveries).
+    pub weight_in_start: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -59,35 +70,55 @@ pub(super) enum Weight {
     InEverySeed(u64),
     /// A round of one kind is lost to the others, so the kinds that find less get seeds of their own.
     InSomeSeeds(u64),
+    /// Only a few seeds have the kinds that vary another kind, and then have them all.
+    InFewSeeds(u64),
 }
 
 #[rustfmt::skip]
-pub(super) const KINDS: [Traits; 17] = {
+pub(super) const KINDS: [Traits; 21] = {
     use FaultKind as F;
     use Weight::*;
-    const fn row(kind: Kind, preset: Preset, written_as: &'static [F], weight: Weight, weight_as_second: u64) -> Traits {
-        Traits { kind, preset, written_as, weight, weight_as_second }
+    const fn row(kind: Kind, preset: Preset, written_as: &'static [F], weight: Weight, weight_as_second: u64, weight_as_long: u64, weight_in_start: u64) -> Traits {
+        Traits { kind, preset, written_as, weight, weight_as_second, weight_as_long, weight_in_start }
     }
     [
-        row(Kind::Kill,        Preset::Crashes,  &[F::Kill],                                InEverySeed(3), 0),
-        row(Kind::PowerCut,    Preset::Crashes,  &[F::Crash],                               InEverySeed(5), 0),
-        row(Kind::Restart,     Preset::Restarts, &[F::Restart],                             InSomeSeeds(6), 0),
-        row(Kind::Pause,       Preset::Pauses,   &[F::Pause],                               InEverySeed(2), 0),
-        row(Kind::Throttle,    Preset::Pauses,   &[F::Throttle],                            InSomeSeeds(1), 2),
-        row(Kind::Partition,   Preset::Network,  &[F::Firewall],                            InEverySeed(6), 2),
-        row(Kind::Clog,        Preset::Network,  &[F::Hold],                                InSomeSeeds(4), 3),
-        row(Kind::BadLink,     Preset::Network,  &[F::Link],                                InSomeSeeds(2), 3),
-        row(Kind::Reset,       Preset::Network,  &[F::Reset],                               InSomeSeeds(2), 3),
-        row(Kind::NoNames,     Preset::Network,  &[F::DnsFailure],                          InSomeSeeds(1), 1),
-        row(Kind::DiskError,   Preset::Disks,    &[F::DiskFull, F::IoError, F::FailedSync], InEverySeed(2), 0),
-        row(Kind::SlowDisk,    Preset::Disks,    &[F::SlowDisk],                            InSomeSeeds(1), 2),
-        row(Kind::HungDisk,    Preset::Disks,    &[F::HungDisk],                            InSomeSeeds(6), 1),
-        row(Kind::Clock,       Preset::Clocks,   &[F::ClockJump, F::ClockSkew],             InSomeSeeds(1), 2),
-        row(Kind::Damage,      Preset::Damage,   &[F::Corrupt, F::Truncate, F::LoseFile],   InEverySeed(12), 0),
-        row(Kind::Wipe,        Preset::Wipes,    &[F::Wipe],                                InEverySeed(12), 0),
-        row(Kind::OutOfMemory, Preset::Memory,   &[F::OomKill],                             InEverySeed(4), 0),
+        row(Kind::Kill,         Preset::Crashes,  &[F::Kill],                                InEverySeed(3),  0, 2, 6),
+        row(Kind::PowerCut,     Preset::Crashes,  &[F::Crash],                               InEverySeed(5),  0, 2, 8),
+        row(Kind::Restart,      Preset::Restarts, &[F::Restart],                             InSomeSeeds(6),  0, 2, 1),
+        row(Kind::Pause,        Preset::Pauses,   &[F::Pause],                               InEverySeed(2),  0, 3, 1),
+        row(Kind::Throttle,     Preset::Pauses,   &[F::Throttle],                            InSomeSeeds(1),  2, 0, 0),
+        row(Kind::Partition,    Preset::Network,  &[F::Firewall],                            InEverySeed(6),  2, 5, 1),
+        row(Kind::Clog,         Preset::Network,  &[F::Hold],                                InSomeSeeds(4),  3, 4, 0),
+        row(Kind::BadLink,      Preset::Network,  &[F::Link],                                InSomeSeeds(2),  3, 0, 0),
+        row(Kind::Reset,        Preset::Network,  &[F::Reset],                               InSomeSeeds(2),  3, 0, 1),
+        row(Kind::NoNames,      Preset::Network,  &[F::DnsFailure],                          InSomeSeeds(1),  1, 0, 0),
+        row(Kind::DiskError,    Preset::Disks,    &[F::DiskFull, F::IoError, F::FailedSync], InEverySeed(2),  0, 1, 3),
+        row(Kind::SlowDisk,     Preset::Disks,    &[F::SlowDisk],                            InSomeSeeds(1),  2, 0, 0),
+        row(Kind::HungDisk,     Preset::Disks,    &[F::HungDisk],                            InSomeSeeds(6),  1, 2, 0),
+        row(Kind::Clock,        Preset::Clocks,   &[F::ClockJump, F::ClockSkew],             InSomeSeeds(1),  2, 0, 0),
+        row(Kind::Damage,       Preset::Damage,   &[F::Corrupt, F::Truncate, F::LoseFile],   InEverySeed(12), 0, 3, 3),
+        row(Kind::Wipe,         Preset::Wipes,    &[F::Wipe],                                InEverySeed(12), 0, 3, 2),
+        row(Kind::OutOfMemory,  Preset::Memory,   &[F::OomKill],                             InEverySeed(4),  0, 3, 3),
+        row(Kind::Ring,         Preset::Network,  &[F::Ring],                                InFewSeeds(3),   0, 1, 0),
+        row(Kind::ReadOnlyDisk, Preset::Disks,    &[F::ReadOnlyDisk],                        InFewSeeds(1),   0, 0, 1),
+        row(Kind::FlakyDisk,    Preset::Disks,    &[F::IoError, F::FailedSync],              InFewSeeds(2),   0, 0, 1),
+        row(Kind::SlowReads,    Preset::Disks,    &[F::SlowDisk, F::HungDisk],               InFewSeeds(1),   1, 0, 1),
     ]
 };
+
+/// The kinds that the scenario permits, and that can have an effect on these `members`.
+pub(super) fn possible<'a>(
+    bounds: &'a Bounds<'_>,
+    members: &'a [HostId],
+) -> impl Iterator<Item = &'static Traits> + Clone {
+    let has_effect = |traits: &Traits| match traits {
+        Traits { kind: Kind::Ring, .. } => members.len() >= ring::MIN_HOSTS,
+        Traits { preset: Preset::Network, .. } => bounds.hosts.all.len() > 1,
+        Traits { kind: Kind::Throttle, .. } => bounds.counted_speed(members).is_some(),
+        _ => true,
+    };
+    KINDS.iter().filter(move |traits| bounds.permits(traits.kind) && has_effect(traits))
+}
 
 /// Whom a failure strikes.
 #[derive(Clone, Copy)]
@@ -97,6 +128,10 @@ pub(super) struct Target<'a> {
     pub members: &'a [HostId],
     /// Those of them that may fail now, in order of id.
     pub victims: &'a [HostId],
+    /// The one of those that is to carry the faults out.
+    pub victim: HostId,
+    /// A fault of the network cuts the victim off from all its fellows, and not just from some or in one connection.
+    pub is_total: bool,
 }
 
 impl Kind {
@@ -107,10 +142,25 @@ impl Kind {
 
     /// Whether a short failure of this kind is no more than the delays that every host has.
     pub(super) fn only_delays(self) -> bool {
-        matches!(
-            self,
-            Self::Clog | Self::BadLink | Self::SlowDisk | Self::HungDisk | Self::Throttle
-        )
+        use Kind::*;
+        matches!(self, Clog | BadLink | SlowDisk | HungDisk | SlowReads | Throttle)
+    }
+
+    /// Whether a process usually starts again after it.
+    pub(super) fn restarts(self) -> bool {
+        use Kind::*;
+        matches!(self, Kill | PowerCut | Restart | DiskError | Damage | Wipe | OutOfMemory)
+    }
+
+    /// The kind of fault that it can't do without, besides one that it is written as. Linux makes a disk
+    /// read-only only after an error.
+    pub(super) fn needs(self) -> Option<FaultKind> {
+        match self {
+            Self::Ring => Some(FaultKind::Firewall),
+            Self::ReadOnlyDisk => Some(FaultKind::IoError),
+            Self::SlowReads => Some(FaultKind::Evict),
+            _ => None,
+        }
     }
 
     /// Whether it can last to the end of the run.
@@ -122,7 +172,10 @@ impl Kind {
     /// Where it strikes, if the seed would aim a failure at `usual`.
     pub(super) fn aim(self, usual: Aim, random: &mut Random) -> Aim {
         match self {
-            Self::DiskError => pick(random, &[Aim::Storage, usual]),
+            Self::DiskError | Self::ReadOnlyDisk | Self::FlakyDisk => {
+                pick(random, &[Aim::Storage, usual])
+            }
+            Self::Ring => Aim::Once,
             Self::Partition | Self::Pause | Self::Clog => pick(random, &[Aim::Once, usual]),
             _ if self.only_delays() || self == Self::NoNames => Aim::Once,
             _ => usual,
@@ -164,7 +217,8 @@ impl Kind {
                 HostFault::Firewall { peers, direction, flows: Flows::ALL }
             }),
             Self::Clog => {
-                let flows = one_connection_or_all(random);
+                let flows =
+                    if target.is_total { Flows::ALL } else { one_connection_or_all(random) };
                 let traffic =
                     target.for_some_peers(random, |peers, direction| (peers, direction, flows));
                 traffic.into_iter().flat_map(hold).collect()
@@ -195,7 +249,25 @@ impl Kind {
                 vec![HostFault::Reset { peers: Peers::ALL, flows }]
             }
             Self::NoNames => vec![HostFault::DnsFailure],
-            Self::DiskError => disk_error(random),
+            Self::DiskError => {
+                let errors = [DiskFault::Full, DiskFault::IoError, DiskFault::FailedSync];
+                with_repair(HostFault::Disk(pick(random, &errors)))
+            }
+            Self::ReadOnlyDisk => with_repair(HostFault::Disk(DiskFault::ReadOnly)),
+            Self::FlakyDisk => {
+                let fault = pick(random, &[DiskFault::IoError, DiskFault::FailedSync]);
+                let one_in = random.log_uniform(CALLS_PER_ERROR.start, CALLS_PER_ERROR.end);
+                let share = Chance(Chance::ALWAYS.0 / one_in as u32);
+                with_repair(HostFault::FlakyDisk { fault, files, share, draw: 0 })
+            }
+            Self::SlowReads => {
+                let kind = pick(random, &[Self::SlowDisk, Self::HungDisk]);
+                [vec![HostFault::Evict], kind.faults(target, outage, random)].concat()
+            }
+            Self::Ring => {
+                let hosts = target.bounds.hosts;
+                Ring::new(hosts, target.members, random.draw()).firewalls(hosts, target.victim)
+            }
             Self::SlowDisk => vec![HostFault::SlowDisk { latency: slowness(random), files }],
             Self::HungDisk => vec![HostFault::HungDisk { files }],
             Self::Clock => vec![wrong_clock(longest_outage, random)],
@@ -224,12 +296,13 @@ impl Kind {
     }
 }
 
-fn disk_error(random: &mut Random) -> Vec<HostFault> {
-    let error = pick(random, &[DiskFault::Full, DiskFault::IoError, DiskFault::FailedSync]);
+fn with_repair(error: HostFault) -> Vec<HostFault> {
     // No damage may outlast the round: neither a program that refuses all work for good, nor a page
     // that only the cache has.
-    let mut faults = vec![HostFault::Disk(error)];
-    faults.extend((error == DiskFault::FailedSync).then_some(HostFault::DropCache));
+    let mut faults = vec![error];
+    faults.extend(
+        (error.disk_fault() == Some(DiskFault::FailedSync)).then_some(HostFault::DropCache),
+    );
     faults.push(HostFault::Repair);
     faults
 }
@@ -266,6 +339,7 @@ impl Target<'_> {
             // Clients still reach them.
             2..5 => fellows,
             // The rest of the group reaches both sides, as a bridge.
+            5..7 if self.is_total => fellows,
             5..7 if !fellows.is_empty() => {
                 let count = random.log_uniform(1, (fellows.len() as u64 / 2).max(1)) as usize;
                 let first = random.below((fellows.len() - count + 1) as u64) as usize;

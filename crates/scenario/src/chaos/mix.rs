@@ -7,14 +7,13 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::world::chaos::Aim;
 use tidelock_protocol::{HostId, Span};
 
-use super::kinds::{KINDS, Kind, Traits, Weight};
+use super::kinds::{self, Kind, Weight};
 use super::{Bounds, log_uniform, pick};
-use crate::document::Preset;
 
 /// A round gives its victims from this share of the run to that, to find something to aim at.
 const AIMING_SHARE: Range<u64> = 6..100;
 const MIN_AIMING: Span = Span::from_micros(100);
-const MIN_OUTAGE: Span = Span::from_millis(2);
+pub(super) const MIN_OUTAGE: Span = Span::from_millis(2);
 /// An outage of medium length lasts between these shares of the longest.
 const MEDIUM_SHARE: Range<u64> = 4..20;
 /// How many failures a victim is to have in a round, if its outages leave the time.
@@ -58,29 +57,32 @@ pub(super) struct Mix {
     pub aiming: Span,
     pub gap: Span,
     pub least_gap: Span,
-    longest: Span,
+    /// No outage is longer.
+    pub longest: Span,
 }
 
 impl Mix {
-    pub(super) fn draw(bounds: &Bounds<'_>, members: &[HostId], random: &mut Random) -> Self {
+    pub(super) fn draw(
+        bounds: &Bounds<'_>,
+        members: &[HostId],
+        has_all_kinds: bool,
+        random: &mut Random,
+    ) -> Self {
         let length = bounds.between.end - bounds.between.start;
         let aiming = log_uniform(random, length / AIMING_SHARE.end, length / AIMING_SHARE.start);
         let aiming = aiming.max(MIN_AIMING);
         let least_gap = (length / LEAST_GAP_SHARE).max(MIN_AIMING);
         let gap = aiming / random.log_uniform(FAILURES_PER_ROUND.start, FAILURES_PER_ROUND.end);
-        let has_effect = |traits: &Traits| match traits {
-            Traits { preset: Preset::Network, .. } => bounds.hosts.all.len() > 1,
-            Traits { kind: Kind::Throttle, .. } => bounds.counted_speed(members).is_some(),
-            _ => true,
-        };
-        let kinds = KINDS.iter().filter(|traits| bounds.permits(traits.kind) && has_effect(traits));
+        let kinds = kinds::possible(bounds, members);
+        let kinds =
+            kinds.filter(|traits| has_all_kinds || !matches!(traits.weight, Weight::InFewSeeds(_)));
         let weights = Vec::from_iter(kinds.clone().map(|traits| match traits.weight {
             Weight::InSomeSeeds(weight) if random.below(SEEDS_PER_FAVOUR) > 0 => {
                 (traits.kind, weight)
             }
-            Weight::InSomeSeeds(weight) | Weight::InEverySeed(weight) => {
-                (traits.kind, weight * UNFAVOURED_SHARE)
-            }
+            Weight::InSomeSeeds(weight)
+            | Weight::InFewSeeds(weight)
+            | Weight::InEverySeed(weight) => (traits.kind, weight * UNFAVOURED_SHARE),
         }));
         let second_weights = kinds.map(|traits| (traits.kind, traits.weight_as_second));
         Self {
@@ -120,8 +122,12 @@ impl Mix {
 pub(super) struct Weights<T>(Vec<(T, u64)>);
 
 impl<T: Copy> Weights<T> {
+    pub(super) fn exactly(weights: impl IntoIterator<Item = (T, u64)>) -> Self {
+        Self(weights.into_iter().collect())
+    }
+
     /// Multiplies each weight by up to 32.
-    fn around(average: impl IntoIterator<Item = (T, u64)>, random: &mut Random) -> Self {
+    pub(super) fn around(average: impl IntoIterator<Item = (T, u64)>, random: &mut Random) -> Self {
         Self(
             average
                 .into_iter()

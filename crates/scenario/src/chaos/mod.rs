@@ -4,10 +4,14 @@
 //! Branches divide a run into *epochs*, each with a seed of its own. An epoch's rules are drawn as if
 //! it were the last, and then cut off where the next begins. So a branch changes nothing before it.
 
+mod choices;
 mod delays;
 mod failures;
 mod kinds;
 mod mix;
+mod outages;
+mod recoveries;
+mod untried;
 
 use std::ops::Range;
 
@@ -19,12 +23,14 @@ use tidelock_protocol::world::strike::Files;
 use tidelock_protocol::{HostId, Instant, Span};
 
 use self::kinds::{KINDS, Kind};
+pub use self::untried::Untried;
 use crate::document::units::{Drawn, Time};
 use crate::document::{Branch, Chaos, Document, Execution, FaultKind, Preset};
 use crate::error::{Mistake, Result};
 use crate::faults::{kind_of, quiet_start};
 use crate::hosts::Hosts;
-use crate::{Edition, Fork};
+use crate::network::Network;
+use crate::{Edition, Fork, Scenario};
 
 const DEFAULT_LONGEST_DELAY: Span = Span::from_secs(1);
 const DEFAULT_LONGEST_OUTAGE: Span = Span::from_secs(10);
@@ -49,7 +55,9 @@ pub struct Course {
 
 /// A scenario's chaos with its defaults filled in.
 struct Bounds<'a> {
+    edition: Edition,
     document: &'a Document,
+    network: &'a Network,
     chaos: &'a Chaos,
     hosts: &'a Hosts,
     longest_delay: Span,
@@ -59,7 +67,25 @@ struct Bounds<'a> {
     fragile_files: Files,
 }
 
-impl Bounds<'_> {
+impl<'a> Bounds<'a> {
+    fn new(scenario: &'a Scenario, chaos: &'a Chaos) -> Self {
+        let Scenario { document, hosts, network, .. } = scenario;
+        Self {
+            edition: scenario.edition,
+            document,
+            network,
+            chaos,
+            hosts,
+            longest_delay: longest_delay(document),
+            longest_outage: chaos.longest_outage.map_or(DEFAULT_LONGEST_OUTAGE, Time::span),
+            between: between(document, chaos),
+            fragile_files: chaos
+                .files
+                .as_ref()
+                .map_or(Files::ALL, |patterns| Files::of(&patterns.0)),
+        }
+    }
+
     fn permits(&self, kind: Kind) -> bool {
         let Chaos { failures, also, without, .. } = self.chaos;
         let usual = failures.as_deref().unwrap_or(&Preset::USUAL);
@@ -67,7 +93,7 @@ impl Bounds<'_> {
             traits.kind == kind
                 && (usual.contains(&traits.preset) || also.contains(&traits.preset))
                 && traits.written_as.iter().any(|name| !without.contains(name))
-        })
+        }) && kind.needs().is_none_or(|needed| !without.contains(&needed))
     }
 
     /// The least speed of those of the `hosts` that run a counted process, if any does.
@@ -197,23 +223,11 @@ pub fn with_fixed_window(document: &Document, chaos: Chaos) -> Chaos {
 }
 
 /// For each host.
-pub fn plans(
-    edition: Edition,
-    document: &Document,
-    hosts: &Hosts,
-    seed: u64,
-) -> Result<Vec<ChaosPlan>> {
+pub fn plans(scenario: &Scenario, seed: u64) -> Result<Vec<ChaosPlan>> {
+    let &Scenario { edition, ref document, ref hosts, .. } = scenario;
     let mut rules = vec![Vec::<Rule>::new(); hosts.all.len()];
     let Some(chaos) = &document.chaos else { return Ok(vec![ChaosPlan::default(); rules.len()]) };
-    let bounds = Bounds {
-        document,
-        chaos,
-        hosts,
-        longest_delay: longest_delay(document),
-        longest_outage: chaos.longest_outage.map_or(DEFAULT_LONGEST_OUTAGE, Time::span),
-        between: between(document, chaos),
-        fragile_files: chaos.files.as_ref().map_or(Files::ALL, |patterns| Files::of(&patterns.0)),
-    };
+    let bounds = Bounds::new(scenario, chaos);
     let fork = document.general.fork;
     let mut pools = failures::pools(&bounds, fork.map_or(seed, |fork| fork.seed))?;
     let epochs = epochs(seed, fork, &chaos.branches, &bounds.between);
@@ -221,13 +235,14 @@ pub fn plans(
     let sync = first.map(|epoch| (epoch.time.start, bounds.between.end));
     let mut terms_of_failing = vec![(None, None); rules.len()];
     for pool in &pools {
-        let restarts = (edition == Edition::Current).then(|| pool.restart_limit(&bounds));
-        for host in pool.members() {
+        let restarts = (edition > Edition::UntilFormat9).then(|| pool.restart_limit(&bounds));
+        for host in &pool.members {
             terms_of_failing[host.index()] = (sync, restarts);
         }
     }
     for epoch in epochs {
         delays::draw(&bounds, &epoch, &mut rules);
+        choices::draw(scenario, &bounds, &epoch, &mut rules);
         pools.iter_mut().for_each(|pool| pool.draw(&bounds, &epoch, &mut rules));
     }
     let is_left_out = |kind| {
@@ -242,7 +257,9 @@ pub fn plans(
     let plan = |(mut rules, (syncs_installation, restarts)): (Vec<Rule>, _)| {
         rules.retain_mut(|rule| {
             rule.faults.retain(|&fault| !is_left_out(kind_of(fault)));
-            rule.faults.iter().any(|it| !matches!(it, HostFault::Repair | HostFault::DropCache))
+            rule.faults.iter().any(|it| {
+                !matches!(it, HostFault::Repair | HostFault::DropCache | HostFault::Evict)
+            })
         });
         rules.sort_by_key(|rule| rule.from);
         let (since, longest_delay) = (bounds.between.start, bounds.longest_delay);
@@ -263,7 +280,7 @@ pub fn plans(
 /// A NAT has no process or disk to fail, and no call or line to aim at. So its failures come at random
 /// times, and each is a partition or a reboot. Returns whether the rule is of any use to a NAT.
 fn fit_to_nat(rule: &mut Rule, may_reboot: bool) -> bool {
-    let is_kept = rule.harm == Harm::Failure && rule.aim != Aim::Recovery;
+    let is_kept = rule.harm == Harm::Failure && !matches!(rule.aim, Aim::Recovery | Aim::Step(_));
     if rule.aim != Aim::Once {
         rule.aim = Aim::Time;
     }

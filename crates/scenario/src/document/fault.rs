@@ -17,6 +17,8 @@ use super::{Located, Words};
 pub enum FaultKind {
     /// Drops packets between `hosts` and `peers`.
     Partition,
+    /// Puts `hosts` in a ring, in which each reaches only as many neighbours as give it a majority.
+    Ring,
     /// Changes the hosts' links, or adds delay and loss to some of their traffic.
     Link,
     /// Makes the hosts' name look-ups fail.
@@ -41,6 +43,8 @@ pub enum FaultKind {
     IoError,
     /// Makes syncs fail with EIO. What they should have written never reaches the disk.
     FailedSync,
+    /// Makes changes to the disk, and syncs, fail with EROFS.
+    ReadOnlyDisk,
     /// Lets a power cut leave pages half written.
     TornWrites,
     /// When it ends, restarts the processes that have met an error of the disk.
@@ -63,10 +67,12 @@ pub enum FaultKind {
     ShortWrite,
     /// Resets TCP connections, whose ends live on.
     Reset,
-    /// Makes each sync, and each synchronous or direct transfer, take `latency`.
+    /// Makes each sync, each synchronous or direct transfer, and each read that misses the page cache take `latency`.
     SlowDisk,
     /// Makes those calls wait until it ends.
     HungDisk,
+    /// Drops the clean pages from the page cache, so that reads of written files need the disk.
+    Evict,
     /// Flips bits in one file that a host has written.
     Corrupt,
     /// Cuts one such file short.
@@ -91,6 +97,10 @@ pub enum FaultKind {
     Move,
     /// Has hosts leave and come back all the time. That is a part of their life, and no fault.
     Churn,
+    /// Has the Antithesis SDK's random choices favour a few outcomes.
+    SkewChoices,
+    /// Does no harm: the hosts count what they send to `peers`, and tell them. Chaos finds a group's hub so.
+    Survey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -170,9 +180,11 @@ fault! {
     connection: Drawn<Count>,
     /// Only these files, and those below these directories. A `*` stands for any text.
     files: Located<Words>,
+    /// An `io_error` or a `failed_sync` fails only this share of the calls: `5%`.
+    share: Drawn<Fraction>,
     /// Where in its file the damage begins.
     offset: u64,
-    /// Decides which file is damaged and where, or whom a call or a line picks. Drawn from the seed by default.
+    /// Decides which file is damaged and where, which calls fail, the order of a ring, a skew, or whom a call or a line picks. Drawn from the seed by default.
     draw: Drawn<Count>,
     /// How many a short read or write moves, or how many of a file are corrupted or cut off.
     bytes: NonZeroU32,

@@ -223,8 +223,9 @@ fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
         range.map(|range| Drawn::exactly(range.draw(random)))
     }
 
-    let is_damage =
-        matches!(fault.kind, FaultKind::Corrupt | FaultKind::Truncate | FaultKind::LoseFile);
+    let needs_draw = fault.share.is_some()
+        || matches!(fault.kind, FaultKind::Corrupt | FaultKind::Truncate | FaultKind::LoseFile)
+        || matches!(fault.kind, FaultKind::Ring | FaultKind::SkewChoices);
     let any_number = Drawn { low: Count(0), high: Count(u32::MAX.into()) };
     let time_left = Time(quiet.0 - at.0);
     Fault {
@@ -248,7 +249,8 @@ fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
         delay: one(fault.delay, random),
         connection: one(fault.connection, random),
         size: one(fault.size, random),
-        draw: one(fault.draw.or(is_damage.then_some(any_number)), random),
+        share: one(fault.share, random),
+        draw: one(fault.draw.or(needs_draw.then_some(any_number)), random),
         ..fault.clone()
     }
 }

@@ -8,6 +8,7 @@ use tidelock_protocol::world::strike::{self, Files, Flows, Peers, TriggeredFault
 use tidelock_protocol::world::{self, DiskFault, HostFault, Impairment, TimedFault};
 use tidelock_protocol::{HostId, Instant, Span};
 
+use super::ring::Ring;
 use super::targets::Traffic;
 use super::{matching, quiet_start, triggers};
 use crate::document::units::{Quantity, Time};
@@ -155,6 +156,12 @@ pub fn parts_on(
     if fault.roams() {
         return super::roaming::parts(hosts, fault);
     }
+    if fault.kind == FaultKind::Ring {
+        let members = hosts.select(fault.hosts.as_ref())?;
+        let ring = Ring::new(hosts, &members, fault.draw.map_or(0, |draw| draw.low.0));
+        let of_host = |host| ring.firewalls(hosts, host).into_iter().map(move |part| (host, part));
+        return Ok(members.into_iter().flat_map(of_host).collect());
+    }
     let traffic = Traffic::of(hosts, fault)?;
     let of_host = |host: HostId| {
         let processes = &hosts.all[host.index()].written(document).processes;
@@ -187,10 +194,14 @@ fn parts(
     let bytes = fault.bytes.map_or(0, u32::from);
     let (traffic, moves) = (traffic.into_iter(), fault.new_address == Some(true));
     let files = fault.files.as_ref().map_or(Files::ALL, |patterns| Files::of(&patterns.0));
-    let disk =
-        |fault| vec![if files == Files::ALL { Disk(fault) } else { FileFault { fault, files } }];
+    let draw = fault.draw.map_or(0, |draw| draw.low.0 as u32);
+    let share = fault.share.map(|share| share.low.chance());
+    let disk = |fault| match share {
+        Some(share) => vec![FlakyDisk { fault, files, share, draw }],
+        None if files == Files::ALL => vec![Disk(fault)],
+        None => vec![FileFault { fault, files }],
+    };
     let damage = |damage| {
-        let draw = fault.draw.map_or(0, |draw| draw.low.0 as u32);
         vec![Damage {
             damage,
             files,
@@ -234,6 +245,10 @@ fn parts(
         FaultKind::DiskFull => disk(DiskFault::Full),
         FaultKind::IoError => disk(DiskFault::IoError),
         FaultKind::FailedSync => disk(DiskFault::FailedSync),
+        FaultKind::ReadOnlyDisk => disk(DiskFault::ReadOnly),
+        FaultKind::Evict => vec![Evict],
+        FaultKind::SkewChoices => vec![SkewChoices { draw }],
+        FaultKind::Ring => unreachable!("its parts depend on all its hosts"),
         FaultKind::TornWrites => disk(DiskFault::TornWrites),
         FaultKind::SlowDisk => vec![SlowDisk { latency: impairment(fault).latency, files }],
         FaultKind::HungDisk => vec![HungDisk { files }],
@@ -246,6 +261,7 @@ fn parts(
         FaultKind::Sync => vec![Sync],
         FaultKind::Heal => vec![Heal],
         FaultKind::Quiet => vec![Quiet],
+        FaultKind::Survey => traffic.map(|(peers, ..)| Survey { peers }).collect(),
         // Its first host sends each its part when that is due.
         FaultKind::Upgrade => Vec::new(),
         // A document keeps it apart from the faults.
@@ -305,6 +321,7 @@ pub fn kind_of(fault: HostFault) -> FaultKind {
         HostFault::Sync => FaultKind::Sync,
         HostFault::Heal => FaultKind::Heal,
         HostFault::Quiet => FaultKind::Quiet,
+        HostFault::Survey { .. } => FaultKind::Survey,
         HostFault::Upgrade { .. } | HostFault::Rollout { .. } => FaultKind::Upgrade,
         HostFault::Stall => FaultKind::Stall,
         HostFault::Starve => FaultKind::Starve,
@@ -323,7 +340,12 @@ pub fn kind_of(fault: HostFault) -> FaultKind {
             world::Damage::Truncate => FaultKind::Truncate,
             world::Damage::Lose => FaultKind::LoseFile,
         },
-        HostFault::Disk(fault) | HostFault::FileFault { fault, .. } => match fault {
+        HostFault::Evict => FaultKind::Evict,
+        HostFault::SkewChoices { .. } => FaultKind::SkewChoices,
+        HostFault::Disk(fault)
+        | HostFault::FileFault { fault, .. }
+        | HostFault::FlakyDisk { fault, .. } => match fault {
+            DiskFault::ReadOnly => FaultKind::ReadOnlyDisk,
             DiskFault::Full => FaultKind::DiskFull,
             DiskFault::IoError => FaultKind::IoError,
             DiskFault::FailedSync => FaultKind::FailedSync,

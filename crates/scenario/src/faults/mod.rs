@@ -7,6 +7,7 @@ mod events;
 mod healable;
 mod layout;
 mod listed;
+pub mod ring;
 mod roaming;
 mod targets;
 mod timelines;
@@ -52,18 +53,20 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         FaultKind::Crash => (&["for", "new_address"], &[]),
         FaultKind::Wipe => (&["for", "files", "new_address"], &["for"]),
         FaultKind::DiskFull
-        | FaultKind::IoError
-        | FaultKind::FailedSync
+        | FaultKind::ReadOnlyDisk
         | FaultKind::TornWrites
         | FaultKind::HungDisk => (&["for", "files"], &[]),
+        FaultKind::IoError | FaultKind::FailedSync => (&["for", "files", "share", "draw"], &[]),
+        FaultKind::Ring | FaultKind::SkewChoices => (&["for", "draw"], &[]),
         FaultKind::SlowDisk => (&["for", "files", "latency"], &["latency"]),
         FaultKind::Corrupt | FaultKind::Truncate => (&["files", "offset", "bytes", "draw"], &[]),
         FaultKind::LoseFile => (&["files", "draw"], &[]),
         FaultKind::MemoryLimit => (&["for", "process", "size"], &["size"]),
         FaultKind::Kill | FaultKind::Restart => (&["for", "process", "signal", "grace"], &[]),
         FaultKind::Pause | FaultKind::OomKill => (&["for", "process"], &[]),
-        FaultKind::Sync | FaultKind::Heal | FaultKind::Churn => (&[], &[]),
+        FaultKind::Sync | FaultKind::Heal | FaultKind::Evict | FaultKind::Churn => (&[], &[]),
         FaultKind::Quiet => (&["for"], &[]),
+        FaultKind::Survey => (&["for", "peers"], &["for"]),
         FaultKind::Upgrade => (&["to", "signal", "grace"], &["to"]),
         FaultKind::ClockJump => (&["for", "by"], &["by"]),
         FaultKind::ClockSkew => (&["for", "rate"], &["rate"]),
@@ -187,6 +190,11 @@ fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> 
     if pick.is_some_and(|pick| pick.high.0 as usize > targets.len()) {
         let help = format!("pick at most {}", targets.len());
         return Err(fault.mistake("there aren't that many hosts to pick from", help));
+    }
+    let fewest = pick.map_or(targets.len(), |pick| pick.low.0 as usize);
+    if fault.kind == FaultKind::Ring && fewest < ring::MIN_HOSTS {
+        let help = format!("name at least {} hosts, or use `do: partition`", ring::MIN_HOSTS);
+        return Err(fault.mistake("in so small a ring, every host is next to every other", help));
     }
     let takes_all = pick.is_none_or(|pick| pick.low.0 as usize == targets.len());
     if takes_all && cuts_nothing(hosts, fault)? {

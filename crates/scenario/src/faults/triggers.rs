@@ -86,6 +86,10 @@ pub fn check(fault: &Located<Fault>) -> Result<()> {
             "an upgrade begins at a time, or by an order, or when the `on_hosts` set it off",
             "name the host to watch in `on_hosts`, and add `nth: 1`",
         ),
+        Ring if fault.is_set_off_by_victim() => (
+            "all hosts of a ring must be struck together",
+            "name the hosts whose calls or lines set it off in `on_hosts`",
+        ),
         Stall | Starve if site.is_none() => (
             "this fault strikes a thread at a call",
             "add `before_call`, `woken_in` or `after_call`",

@@ -117,6 +117,11 @@ impl Network {
         let row = self.node_of_host[host.index()];
         (row, self.nodes[row as usize])
     }
+
+    pub fn route(&self, source: HostId, destination: HostId) -> Route {
+        let [row, column] = [source, destination].map(|host| self.node_of(host).0 as usize);
+        self.routes[row * self.nodes.len() + column]
+    }
 }
 
 /// The place in the graph of the host's node.

@@ -124,7 +124,7 @@ fn is_lasting(fault: &Fault) -> bool {
         Kill | ClockJump | ClockSkew | Throttle | OomKill => fault.lasts.is_none(),
         Link => fault.lasts.is_none() && fault.is_laid_out(),
         // A process may stop at an error of the disk.
-        DiskFull | IoError | FailedSync => true,
+        DiskFull | IoError | FailedSync | ReadOnlyDisk => true,
         _ => false,
     }
 }
@@ -138,7 +138,8 @@ fn ends(later: &DrawnFault, harm: &DrawnFault) -> bool {
     let step = |it: &DrawnFault| it.fault.by.map_or(0, |by| by.low.number());
     is_in_time
         && match (harm.fault.kind, later.fault.kind) {
-            (Kill | OomKill, Restart) | (DiskFull | IoError | FailedSync, Repair) => true,
+            (Kill | OomKill, Restart)
+            | (DiskFull | IoError | FailedSync | ReadOnlyDisk, Repair) => true,
             (FailedSync, DropCache) => true,
             (Kill, Kill) => {
                 harm.fault.signal.is_some_and(Signal::stops)

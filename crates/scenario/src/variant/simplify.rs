@@ -11,7 +11,8 @@ const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 
 /// The kinds of which chaos makes thousands, apart from pauses, which may be failures too.
-pub const DELAYS: [FaultKind; 5] = [
+pub const DELAYS: [FaultKind; 6] = [
+    FaultKind::Survey,
     FaultKind::Starve,
     FaultKind::ShortRead,
     FaultKind::ShortWrite,
@@ -107,7 +108,7 @@ impl Variant<'_> {
         variant.faults.dedup_by(
             |DrawnFault { fault: later, .. }, DrawnFault { fault: first, .. }| {
                 let are_twins = first.at.is_some()
-                    && first.kind != FaultKind::Partition
+                    && !matches!(first.kind, FaultKind::Partition | FaultKind::Ring)
                     && apart_from_hosts(first) == apart_from_hosts(later);
                 match (&mut first.hosts, &later.hosts) {
                     (Some(names), Some(more))

@@ -175,6 +175,12 @@ impl Variant<'_> {
                     keys.behind = self.names_of(Peers { first: nat.0, end: nat.0 + 1 });
                 }
             }
+            HostFault::Survey { peers } => keys.peers = self.names_of(peers),
+            HostFault::FlakyDisk { share, draw, .. } => {
+                keys.share = Some(Drawn::exactly(Fraction(share.0.into())));
+                keys.draw = Some(Drawn::exactly(Count(draw.into())));
+            }
+            HostFault::SkewChoices { draw } => keys.draw = Some(Drawn::exactly(Count(draw.into()))),
             HostFault::Move => keys.new_address = Some(true),
             HostFault::HoldIn => keys.direction = Some(Direction::In),
             HostFault::HoldOut { peers } => {
@@ -202,6 +208,7 @@ impl Variant<'_> {
             | HostFault::Upgrade { .. }
             | HostFault::Rollout { .. }
             | HostFault::Sync
+            | HostFault::Evict
             | HostFault::Stall
             | HostFault::Starve => {}
         }

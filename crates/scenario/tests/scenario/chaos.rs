@@ -32,25 +32,36 @@ chaos: {{ {settings} }}"
     all
 }
 
+/// A survey harms nobody, and all members have it at once.
+fn harms(settings: &str, seed: u64) -> Vec<(usize, Rule)> {
+    let mut all = failures(settings, seed);
+    all.retain(|(_, rule)| !matches!(rule.faults[..], [HostFault::Survey { .. }]));
+    all
+}
+
 /// The names of the faults that any seed draws.
 fn kinds(settings: &str) -> String {
     let faults =
-        (0..SEEDS).flat_map(|seed| failures(settings, seed)).flat_map(|(_, rule)| rule.faults);
+        (0..SEEDS).flat_map(|seed| harms(settings, seed)).flat_map(|(_, rule)| rule.faults);
     let name = |fault| format!("{fault:?}").split([' ', '(']).next().unwrap().to_owned();
     Vec::from_iter(BTreeSet::from_iter(faults.map(name))).join(" ")
 }
 
 #[test]
 fn presets_choose_the_kinds_and_nothing_is_lost_unless_offered() {
-    let usual = "ClockJump ClockSkew Clog Crash Disk DnsFailure DropCache Firewall GracefulRestart \
-        HoldIn HoldOut HungDisk Impair Kill Pause Repair Reset SlowDisk Throttle";
+    let usual = "ClockJump ClockSkew Clog Crash Disk DnsFailure DropCache Evict Firewall FlakyDisk \
+        GracefulRestart HoldIn HoldOut HungDisk Impair Kill Pause Repair Reset SlowDisk Throttle";
     for (settings, expected) in [
         ("", usual),
         ("failures: []", ""),
         ("failures: [network]", "Clog DnsFailure Firewall HoldIn HoldOut Impair Reset"),
         ("failures: [network], without: [hold, link, reset]", "DnsFailure Firewall"),
         ("failures: [crashes]", "Crash Disk Kill"),
-        ("failures: [disks]", "Disk DropCache HungDisk Repair SlowDisk"),
+        ("failures: [disks]", "Disk DropCache Evict FlakyDisk HungDisk Repair SlowDisk"),
+        (
+            "failures: [disks], without: [disk_full, io_error, failed_sync, evict]",
+            "HungDisk SlowDisk",
+        ),
         ("failures: [restarts], also: [damage]", "Damage GracefulRestart"),
         ("failures: [wipes, memory]", "OomKill Wipe"),
     ] {
@@ -61,12 +72,13 @@ fn presets_choose_the_kinds_and_nothing_is_lost_unless_offered() {
 #[test]
 fn at_most_two_hosts_are_failing_at_once_and_the_same_two_lose_data_through_all_branches() {
     for seed in 0..SEEDS {
-        let rules =
-            failures(&format!("{EVERYTHING}, branches: ['20s:{}', '50s:7']", seed + 1), seed);
+        let rules = harms(&format!("{EVERYTHING}, branches: ['20s:{}', '50s:7']", seed + 1), seed);
+        // All members have the rules of a rank, and only one can have that rank.
+        let victim = |(host, rule): &(usize, Rule)| {
+            rule.rank.map(|rank| (rank.surveyed_at, rank.salt, rank.place)).ok_or(*host)
+        };
         let hosts = |is_wanted: &dyn Fn(&Rule) -> bool| {
-            BTreeSet::from_iter(
-                rules.iter().filter(|(_, rule)| is_wanted(rule)).map(|&(host, _)| host),
-            )
+            BTreeSet::from_iter(rules.iter().filter(|(_, rule)| is_wanted(rule)).map(victim))
         };
         for (host, rule) in &rules {
             assert!(*host < 5 && rule.longest <= Span::from_secs(10), "{seed}: {rule:?}");
@@ -84,7 +96,8 @@ fn at_most_two_hosts_are_failing_at_once_and_the_same_two_lose_data_through_all_
         }
         let loses_data =
             |fault: &_| matches!(fault, HostFault::Damage { .. } | HostFault::Wipe { .. });
-        assert!(hosts(&|rule| rule.faults.iter().any(loses_data)).len() <= 2, "{seed}");
+        let fragile = hosts(&|rule| rule.faults.iter().any(loses_data));
+        assert!(fragile.len() <= 2 && fragile.iter().all(Result::is_err), "{seed}");
     }
 }
 
@@ -106,7 +119,7 @@ fn a_branch_only_cuts_the_rules_before_it_short() {
 #[test]
 fn failures_overlap_flap_fill_an_outage_end_unevenly_and_stay_only_if_they_may() {
     let share = |settings, has: fn(&[(usize, Rule)], usize, &Rule) -> bool| {
-        let seeds = (0..SEEDS).map(|seed| failures(settings, seed));
+        let seeds = (0..SEEDS).map(|seed| harms(settings, seed));
         let count =
             seeds.filter(|all| all.iter().any(|(host, rule)| has(all, *host, rule))).count();
         100 * count as u64 / SEEDS

@@ -305,6 +305,7 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Outcome { order, outcome } => {
                 write!(f, "outcome of order {order}: {outcome:?}")
             }
+            Notice::Surveyed { packets } => write!(f, "a survey has counted {packets} packets"),
             Notice::Pod(state) => write!(f, "state of the pod: {state:?}"),
             Notice::Claim { address, is_held } => {
                 write!(f, "the sender {} {address}", if is_held { "has" } else { "has given up" })

@@ -44,10 +44,10 @@ impl Described<'_> {
     /// Whether the strike's record says more than the supervisor's record of the fault, which
     /// follows it.
     pub fn is_news(&self) -> bool {
-        use HostFault::{HoldIn, HoldOut};
+        use HostFault::{HoldIn, HoldOut, SkewChoices};
         self.strike.cue != Cue::Time
             || self.strike.fault.traffic().is_some()
-            || matches!(self.strike.fault, HoldIn | HoldOut { .. })
+            || matches!(self.strike.fault, HoldIn | HoldOut { .. } | SkewChoices { .. })
     }
 
     fn names(&self, peers: Peers) -> String {
@@ -134,6 +134,13 @@ impl Described<'_> {
             HostFault::Rollout { .. } => f.write_str("begin to upgrade one host after another"),
             HostFault::DropCache => f.write_str("wait to drop the page cache"),
             HostFault::Sync => f.write_str("sync the disk"),
+            HostFault::Survey { peers } => write!(f, "count packets to {}", self.names(peers)),
+            HostFault::FlakyDisk { fault, share, .. } => {
+                let (name, percent) = (fault.name(), f64::from(share.0) / 1e7);
+                write!(f, "give {disk} the fault {name} in {percent}% of its calls")
+            }
+            HostFault::Evict => f.write_str("evict the clean pages"),
+            HostFault::SkewChoices { .. } => f.write_str("skew the SDK's choices"),
             HostFault::Stall => write!(f, "stall thread {thread}"),
             HostFault::Starve => write!(f, "starve thread {thread}"),
             HostFault::ShortRead { bytes } => {

@@ -376,8 +376,9 @@ pub fn in_force_until(at: Instant, Strike { fault, lasts, .. }: Strike) -> Optio
         HostFault::ShortRead { .. } | HostFault::ShortWrite { .. } => None,
         HostFault::GracefulRestart { .. } | HostFault::OomKill { .. } => None,
         HostFault::MemoryLimit { .. } | HostFault::Heal | HostFault::Quiet => None,
-        HostFault::Upgrade { .. } | HostFault::Rollout { .. } => None,
-        HostFault::Reset { .. } | HostFault::Damage { .. } => Some(at),
+        HostFault::Upgrade { .. } | HostFault::Rollout { .. } | HostFault::Survey { .. } => None,
+        HostFault::SkewChoices { .. } => None,
+        HostFault::Reset { .. } | HostFault::Damage { .. } | HostFault::Evict => Some(at),
         HostFault::Roam { gap, .. } => Some(at + gap),
         _ => Some(lasts.map_or(Instant::NEVER, |lasts| at + lasts)),
     }

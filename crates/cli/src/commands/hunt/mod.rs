@@ -134,6 +134,7 @@ impl Hunt {
             .shrink
             .map(|_| Scenario::parse(scenario.text(), &path, scenario.side_files()))
             .transpose()?;
+        let untried = tidelock_scenario::Untried::of(&scenario);
         let proposal = self.session.propose(scenario, search.choice())?;
         let mut ended = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
         if let Some(scenario) = &to_shrink {
@@ -146,8 +147,9 @@ impl Hunt {
         let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");
         conclude(
             exit,
-            tally.summary(&(triage.shrunk_faults() + &triage.comparison()))
-                + others.unwrap_or_default(),
+            tally.summary(
+                &(tally.untried(&untried) + &triage.shrunk_faults() + &triage.comparison()),
+            ) + others.unwrap_or_default(),
         )
     }
 

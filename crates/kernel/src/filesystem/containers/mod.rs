@@ -290,12 +290,12 @@ impl Dentry {
         self.parent().is_some_and(|parent| parent.is_same_file(dir))
     }
 
-    /// Fails if the file is on a mount that the caller's container has read-only.
+    /// Fails if the file is on a mount that the caller's container has read-only, or that a fault has made so.
     #[inline]
-    pub fn require_writable_mount(&self, kernel: &Kernel) -> Result<(), Errno> {
+    pub fn require_writable_mount(&self, kernel: &mut Kernel) -> Result<(), Errno> {
         match !kernel.filesystem.containers.is_empty() && self.is_read_only(kernel) == Some(true) {
             true => Err(Errno::EROFS),
-            false => Ok(()),
+            false => super::disk::faults::before_change(kernel, self),
         }
     }
 

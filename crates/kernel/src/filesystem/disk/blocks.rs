@@ -396,6 +396,14 @@ impl Blocks {
         self.is_cache_stale = true;
     }
 
+    /// The parts of `pages` whose data the device has, as far as calls have written it. A hole has none.
+    pub(super) fn clean_pages(&self, pages: &Range<u64>) -> Vec<Range<u64>> {
+        let written =
+            self.extents.overlapping(pages).filter(|(_, state)| **state != State::Unwritten);
+        let written = Vec::from_iter(written.filter_map(|(extent, _)| overlap(extent, pages)));
+        written.iter().flat_map(|extent| self.dirty.gaps(extent)).collect()
+    }
+
     /// After a power cut, makes the page cache what the device holds.
     pub(super) fn reload(&mut self, kernel: &mut Kernel, cache: &mut Image) -> Result<(), Errno> {
         if self.is_cache_stale || self.is_dirty() || cache.is_exposed() {

@@ -1,5 +1,5 @@
-//! A slow or hung disk. It holds up the calls that wait for the device: syncs, and synchronous or direct
-//! transfers. All else is served by the page cache, and goes on.
+//! A slow or hung disk. It holds up the calls that wait for the device: syncs, synchronous or direct
+//! transfers, and reads of [cold](super::cold) pages. All else is served by the page cache, and goes on.
 //!
 //! A call waits first and has its effect on the device afterwards, so a power cut in the wait may find nothing
 //! of it done. But a sync covers only what it had [submitted](super::submitted) when it began.
@@ -32,7 +32,7 @@ enum Request<'a> {
     SyncAll,
 }
 
-/// Blocks for as long as the device takes over a direct transfer to or from `files`.
+/// Blocks for as long as the device takes to move bytes to or from `files`.
 pub fn wait_to_transfer(kernel: &mut Kernel, files: &[Dentry]) -> Result<()> {
     wait(kernel, Request::Transfer(files)).map(drop)
 }
@@ -56,6 +56,14 @@ pub fn are_possible(kernel: &mut Kernel) -> bool {
         kernel.filesystem.device_channel = Some(kernel.waits.channel());
     }
     kernel.filesystem.device_channel.is_some()
+}
+
+/// Whether a read of `file` may have to wait now.
+pub fn may_hold_up_read(kernel: &Kernel, file: &Dentry) -> bool {
+    super::cold::touches(file, WHOLE_FILE)
+        && kernel.disk_faults().any(|fault| {
+            fault.disk_fault().is_none() && is_among(&kernel.plan, file, fault.files())
+        })
 }
 
 /// Returns what the calls wait on that the device holds up, if any may.

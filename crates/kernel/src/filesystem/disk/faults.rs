@@ -7,13 +7,14 @@
 use core::cell::Cell;
 use core::ops::Range;
 
+use tidelock_protocol::random::Random;
 use tidelock_protocol::world::strike::Files;
 use tidelock_protocol::world::{DiskFault, HostFault, HostPlan};
 
 use super::{Submitted, WHOLE_FILE, blocks};
 use crate::filesystem::dentry::Dentry;
 use crate::filesystem::image::overlap;
-use crate::filesystem::inode::Volume;
+use crate::filesystem::inode::{Body, Volume};
 use crate::filesystem::mapped::Mappings;
 use crate::filesystem::persistence::all_dentries;
 use crate::prelude::*;
@@ -81,12 +82,22 @@ fn aimed_at(kernel: &Kernel, dentry: &Dentry, kind: DiskFault) -> impl Iterator<
 /// Whether a fault of this `kind` is in force for `dentry`. If so, it counts as having struck.
 #[inline]
 pub(super) fn strikes(kernel: &mut Kernel, dentry: &Dentry, kind: DiskFault) -> bool {
-    let is_struck = aimed_at(kernel, dentry, kind).next().is_some();
-    if is_struck {
-        let faults = Vec::from_iter(aimed_at(kernel, dentry, kind));
-        faults.into_iter().for_each(|fault| kernel.on_target_found(fault));
+    if aimed_at(kernel, dentry, kind).next().is_none() {
+        return false;
     }
-    is_struck
+    let mut faults = Vec::from_iter(aimed_at(kernel, dentry, kind));
+    faults.retain(|&fault| fails_this_call(kernel, fault));
+    for &fault in &faults {
+        kernel.on_target_found(fault);
+    }
+    !faults.is_empty()
+}
+
+fn fails_this_call(kernel: &mut Kernel, fault: HostFault) -> bool {
+    let HostFault::FlakyDisk { share, draw, .. } = fault else { return true };
+    kernel.filesystem.flaky_calls += 1;
+    let seed = u64::from(draw) << u32::BITS ^ kernel.filesystem.flaky_calls;
+    share.happens(&mut Random::new(seed, &kernel.plan.name, "flaky disk"))
 }
 
 /// The written files that a fault of this `kind` [`strikes`].
@@ -105,7 +116,22 @@ pub fn meet(kernel: &mut Kernel, dentry: &Dentry, fault: DiskFault) -> Result<()
         return Ok(());
     }
     kernel.on_disk_error(fault);
-    Err(if fault == DiskFault::Full { Errno::ENOSPC } else { Errno::EIO })
+    Err(match fault {
+        DiskFault::Full => Errno::ENOSPC,
+        DiskFault::ReadOnly => Errno::EROFS,
+        _ => Errno::EIO,
+    })
+}
+
+/// A device, a pipe or a socket can be written to on a read-only disk too.
+#[inline]
+pub fn before_change(kernel: &mut Kernel, dentry: &Dentry) -> Result<(), Errno> {
+    match dentry.body {
+        Body::Regular(_) | Body::Dir(_) | Body::Link(_) => {
+            meet(kernel, dentry, DiskFault::ReadOnly)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A file that is as it was installed stays readable, so that programs can still start.
@@ -168,7 +194,7 @@ pub fn drop_lost_pages(
     })
 }
 
-/// Takes advice to drop clean pages, but for those that are mapped. Only lost and unwritten ones can show that.
+/// Takes advice to drop clean pages, but for those that are mapped.
 pub fn drop_unmapped_pages(
     kernel: &mut Kernel,
     dentry: &Dentry,
@@ -176,18 +202,20 @@ pub fn drop_unmapped_pages(
 ) -> Result<(), Errno> {
     let Some(file) = dentry.regular().filter(|_| !pages.is_empty()) else { return Ok(()) };
     let has_unwritten = file.content.borrow().image.cached.overlaps(&pages);
-    if has_unwritten || !dentry.lost_pages(pages.clone()).is_empty() {
+    let has_blocks = file.content.borrow().blocks.is_some();
+    if has_unwritten || has_blocks {
         let mut unmapped = rangemap::RangeSet::from_iter([pages]);
         kernel.mapped_pages(dentry).into_iter().for_each(|mapped| unmapped.remove(mapped));
         for pages in unmapped {
             file.content.borrow_mut().image.cached.remove(pages.clone());
-            drop_lost_pages(kernel, dentry, pages)?;
+            drop_lost_pages(kernel, dentry, pages.clone())?;
+            super::cold::evict(dentry, pages);
         }
     }
     Ok(())
 }
 
-/// `vm.drop_caches`.
+/// `vm.drop_caches`, and the fault `evict`.
 pub fn drop_caches(kernel: &mut Kernel) -> Result<(), Errno> {
     let files = all_dentries(&kernel.filesystem);
     files.iter().try_for_each(|file| drop_unmapped_pages(kernel, file, WHOLE_FILE))

@@ -15,6 +15,7 @@
 //! visible to a guest until then: it has a random stream of its own, and its copies count towards no quota.
 
 mod blocks;
+pub mod cold;
 mod cut;
 pub mod delays;
 pub mod faults;
@@ -73,11 +74,7 @@ pub enum Integrity {
 
 impl Disk {
     pub(super) fn if_needed(kernel: &Kernel) -> Option<Box<Self>> {
-        let may_fail_syncs = kernel
-            .plan
-            .possible_faults()
-            .any(|fault| fault.disk_fault() == Some(DiskFault::FailedSync));
-        (kernel.plan.may_lose_power() || may_fail_syncs).then(|| {
+        kernel.plan.must_follow_device().then(|| {
             let mut random = Random::new(kernel.world.seed(), &kernel.plan.name, "disk");
             let flusher = Flusher::new(&mut random);
             Box::new(Self { journal: Journal::default(), flusher, random, in_flight: Vec::new() })
@@ -148,6 +145,7 @@ pub(super) fn written(
     bytes: Range<u64>,
 ) -> Result<(), Errno> {
     if follows(&kernel.filesystem, dentry) {
+        cold::warm(dentry, bytes.clone());
         let inode = dentry.inode();
         blocks::edit(kernel, &inode, |kernel, blocks, _| blocks.make_dirty(kernel, bytes))?;
         writeback::schedule(kernel, &inode);
@@ -170,6 +168,7 @@ pub(super) fn mapped(kernel: &mut Kernel, dentry: &Dentry) {
 }
 
 pub(super) fn resized(kernel: &mut Kernel, dentry: &Dentry, old_size: u64) -> Result<(), Errno> {
+    cold::warm(dentry, crate::page::page_up(dentry.size())..WHOLE_FILE.end);
     blocks::edit(kernel, &dentry.inode(), |kernel, blocks, cache| {
         blocks.is_rewritten |= cache.size() == 0;
         match cache.size() {
@@ -247,6 +246,7 @@ pub fn sync(
     integrity: Integrity,
     submitted: &Submitted,
 ) -> Result<(), Errno> {
+    faults::meet(kernel, dentry, DiskFault::ReadOnly)?;
     clean(kernel, dentry, bytes.clone());
     faults::before_sync(kernel, dentry, bytes.clone())?;
     complete(kernel, &dentry.inode(), bytes, Some(integrity), submitted)

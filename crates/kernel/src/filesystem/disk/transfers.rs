@@ -1,17 +1,20 @@
-//! Transfers that wait for a slow or hung disk. A call waits once for its direct files before it moves anything,
+//! Transfers that wait for a slow or hung disk. A call waits once for its direct files and [`cold`] pages before it moves anything,
 //! and once for its synchronous file when the page cache has all of its bytes.
 
 use core::ops::Range;
 
 use linux_raw_sys::general::{O_DIRECT, O_DSYNC, O_SYNC};
 
-use super::delays;
+use super::{cold, delays};
 use crate::filesystem::{Dentry, RegularHandle};
 use crate::prelude::*;
 
 enum Stage {
-    AwaitingDevice,
-    Moving { written: Option<Range<u64>> },
+    /// For these files.
+    AwaitingDevice(Vec<Dentry>),
+    Moving {
+        written: Option<Range<u64>>,
+    },
     Syncing(Moved),
 }
 
@@ -24,15 +27,35 @@ struct Moved {
     positions: Range<u64>,
 }
 
+/// What a call reads.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub file: FileId,
+    /// In place of the file's position.
+    pub offset: Option<u64>,
+    pub bytes: usize,
+}
+
+impl Source {
+    /// Returns the file, if some of the bytes must come from the device.
+    fn cold_file(self, kernel: &Kernel) -> Option<Dentry> {
+        let open = &kernel.files[self.file];
+        let start = self.offset.unwrap_or(open.position);
+        let bytes = start..start.saturating_add(self.bytes as u64);
+        open.dentry.clone().filter(|dentry| cold::touches(dentry, bytes))
+    }
+}
+
 /// Makes an attempt at a call in which `move_bytes` reads `source`, writes `sink`, or does both.
 #[inline]
 pub fn with_delays(
     kernel: &mut Kernel,
-    (source, sink): (Option<FileId>, Option<FileId>),
+    (source, sink): (Option<Source>, Option<FileId>),
     mut move_bytes: impl FnMut(&mut Kernel) -> SyscallResult,
 ) -> SyscallResult {
     let uses_device = |file: FileId| kernel.files[file].flags & (O_DIRECT | O_DSYNC) != 0;
-    if source.into_iter().chain(sink).any(uses_device) && delays::are_possible(kernel) {
+    let reads_file = source.is_some_and(|source| kernel.files[source.file].dentry.is_some());
+    if (reads_file || sink.is_some_and(uses_device)) && delays::are_possible(kernel) {
         return in_stages(kernel, (source, sink), &mut move_bytes);
     }
     move_bytes(kernel)
@@ -41,21 +64,22 @@ pub fn with_delays(
 #[inline(never)]
 fn in_stages(
     kernel: &mut Kernel,
-    (source, sink): (Option<FileId>, Option<FileId>),
+    (source, sink): (Option<Source>, Option<FileId>),
     move_bytes: &mut dyn FnMut(&mut Kernel) -> SyscallResult,
 ) -> SyscallResult {
     let opened_with = |file: FileId, flag: u32| {
         let open = &kernel.files[file];
         open.dentry.clone().filter(|_| open.flags & flag != 0 && open.is::<RegularHandle>())
     };
-    let direct: Vec<Dentry> =
-        source.into_iter().chain(sink).filter_map(|file| opened_with(file, O_DIRECT)).collect();
+    let ends = source.map(|source| source.file).into_iter().chain(sink);
+    let direct = Vec::from_iter(ends.filter_map(|file| opened_with(file, O_DIRECT)));
     let synchronous = sink.filter(|&file| opened_with(file, O_DSYNC).is_some());
+    let cold = source.and_then(|source| source.cold_file(kernel));
     kernel.with_state(
-        |_| Ok(Stage::AwaitingDevice),
+        |_| Ok(Stage::AwaitingDevice(direct.into_iter().chain(cold).collect())),
         |kernel, stage| {
-            if let Stage::AwaitingDevice = stage {
-                delays::wait_to_transfer(kernel, &direct)?;
+            if let Stage::AwaitingDevice(files) = stage {
+                delays::wait_to_transfer(kernel, files)?;
                 *stage = Stage::Moving { written: None };
             }
             match synchronous {

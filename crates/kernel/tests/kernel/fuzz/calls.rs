@@ -198,6 +198,8 @@ fn plan_with_faults(seed: u64, host: usize) -> HostPlan {
         HostFault::Disk(DiskFault::FailedSync),
         HostFault::SlowDisk { latency: Span::from_micros(300), files },
         HostFault::HungDisk { files },
+        HostFault::Disk(DiskFault::ReadOnly),
+        HostFault::Evict,
         damage(Damage::Corrupt),
         damage(Damage::Truncate),
         damage(Damage::Lose),

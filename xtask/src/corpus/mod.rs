@@ -7,6 +7,7 @@ mod table;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -30,9 +31,15 @@ pub struct Corpus {
     /// Trial N runs the seeds after N million
     #[arg(long, default_value_t = 0)]
     first_trial: u64,
-    /// The core-seconds after which a trial gives up. A control gets a fifth of that in each trial
+    /// The core-seconds after which a trial gives up
     #[arg(long, default_value_t = 30.0)]
     cap: f64,
+    /// The same for a control [default: a fifth of the cap]
+    #[arg(long)]
+    control_cap: Option<f64>,
+    /// Begin no more trials of a bug, or of its control, once a method has found the bug so often
+    #[arg(long)]
+    finds: Option<usize>,
     /// How many trials run at once [default: one for each processor]
     #[arg(long)]
     jobs: Option<usize>,
@@ -52,18 +59,24 @@ impl Corpus {
         let variants = bugs.iter().flat_map(|bug| [(bug, Variant::Buggy), (bug, Variant::Control)]);
         variants.clone().par_bridge().try_for_each(|(bug, variant)| bug.set_up(variant))?;
 
-        let (mut trials, log) = self.open_log()?;
+        let (trials, log) = self.open_log()?;
         let mut searches: Vec<_> =
             variants.flat_map(|(bug, variant)| self.searches(bug, variant)).collect();
         searches.retain(|search| !trials.iter().any(|trial| search.gave(trial)));
         // A measurement that is cut short then has some trials of every bug.
         searches.sort_by_key(|search| search.trial);
-        let run = |search: Search| {
-            let trial = search.run()?;
-            (&log).write_all((serde_json::to_string(&trial)? + "\n").as_bytes())?;
-            Ok(trial)
-        };
-        trials.extend(searches.into_iter().par_bridge().map(run).collect::<Result<Vec<_>>>()?);
+        let trials = Mutex::new(trials);
+        let done = || trials.lock().expect("no trial panics");
+        searches.into_iter().par_bridge().try_for_each(|search| {
+            let finds = done().iter().filter(|trial| search.was_found_by(trial)).count();
+            if self.finds.is_none_or(|enough| finds < enough) {
+                let trial = search.run()?;
+                (&log).write_all((serde_json::to_string(&trial)? + "\n").as_bytes())?;
+                done().push(trial);
+            }
+            anyhow::Ok(())
+        })?;
+        let trials = done();
         print!("{}", Table { bugs: &bugs, methods: &self.methods, trials: &trials });
         let is_blamed = |trial: &Trial| trial.is_control && !trial.others.is_empty();
         ensure!(
@@ -86,7 +99,10 @@ impl Corpus {
     }
 
     fn searches<'a>(&self, bug: &'a Bug, variant: Variant) -> Vec<Search<'a>> {
-        let cap_s = if variant == Variant::Control { self.cap / 5.0 } else { self.cap };
+        let cap_s = match variant {
+            Variant::Buggy => self.cap,
+            Variant::Control => self.control_cap.unwrap_or(self.cap / 5.0),
+        };
         let is_wanted = |method: &&Method| variant == Variant::Buggy || **method != Method::Plain;
         let trials = self.first_trial..self.first_trial + self.trials;
         let search = |&method| {

@@ -81,6 +81,11 @@ impl Search<'_> {
             == (&*self.bug.name, is_control, self.method.name(), self.trial)
     }
 
+    /// Whether `trial` has found this search's bug, by its method.
+    pub fn was_found_by(&self, trial: &Trial) -> bool {
+        trial.found.is_some() && trial.bug == self.bug.name && trial.method == self.method.name()
+    }
+
     pub fn run(&self) -> Result<Trial> {
         let mut trial = Trial {
             bug: self.bug.name.clone(),

@@ -47,12 +47,26 @@ impl fmt::Display for Median {
     }
 }
 
+/// All core-seconds over all finds. Seeds are independent, so this doesn't depend on the trials' cap.
+fn cost_of_a_find(trials: &[&Trial]) -> String {
+    let core_s: f64 = trials.iter().map(|trial| trial.core_s).sum();
+    match trials.iter().filter(|trial| trial.found.is_some()).count() {
+        _ if trials.is_empty() => String::new(),
+        0 => format!("none in {core_s:.0}"),
+        finds => format!("{:.1} ({finds} finds)", core_s / finds as f64),
+    }
+}
+
 impl Table<'_> {
-    fn median(&self, bug: &Bug, method: Method) -> Option<Median> {
+    fn trials_of(&self, bug: &Bug, method: Method) -> Vec<&Trial> {
         let is_wanted = |trial: &&Trial| {
             trial.bug == bug.name && !trial.is_control && trial.method == method.name()
         };
-        Median::of(self.trials.iter().filter(is_wanted).collect())
+        self.trials.iter().filter(is_wanted).collect()
+    }
+
+    fn median(&self, bug: &Bug, method: Method) -> Option<Median> {
+        Median::of(self.trials_of(bug, method))
     }
 
     fn write_row(&self, out: &mut fmt::Formatter, bug: &Bug) -> fmt::Result {
@@ -66,6 +80,7 @@ impl Table<'_> {
             let median = self.median(bug, method);
             write!(out, " {} |", median.map(|median| median.to_string()).unwrap_or_default())?;
         }
+        write!(out, " {} |", cost_of_a_find(&self.trials_of(bug, Method::Chaos)))?;
         let controls = self.trials.iter().filter(|trial| trial.bug == bug.name && trial.is_control);
         let (mut failed, mut runs) = (0, 0);
         for trial in controls {
@@ -130,8 +145,12 @@ impl Table<'_> {
 impl fmt::Display for Table<'_> {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let names: Vec<_> = self.methods.iter().map(|method| method.name()).collect();
-        writeln!(out, "| bug | kind | {} | control's failures |", names.join(" | "))?;
-        writeln!(out, "|{}", "---|".repeat(names.len() + 3))?;
+        writeln!(
+            out,
+            "| bug | kind | {} | chaos, for each find | control's failures |",
+            names.join(" | ")
+        )?;
+        writeln!(out, "|{}", "---|".repeat(names.len() + 4))?;
         self.bugs.iter().try_for_each(|bug| self.write_row(out, bug))?;
         writeln!(out)?;
         for pair in self.methods.windows(2).filter(|pair| pair[0] != Method::Plain) {

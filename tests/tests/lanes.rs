@@ -145,3 +145,36 @@ fn a_healing_ends_a_fault_in_its_lane() {
     );
     assert_eq!(looks, json!(["up", "cut_off", "up"]));
 }
+
+#[test]
+fn a_large_run_begins_with_the_hosts_that_its_failure_names_and_calls_no_idle_connection_stuck() {
+    let scenario = "general: { stop_time: 30s }
+hosts:
+  client: { processes: [{ path: bash, args: [-c, 'sleep 1; exec 7<>/dev/tcp/relay3/80; sleep 19; echo stalled: through {address:relay17}, relay5 >&2; exit 1'] }] }
+  idler: { behind: nat, processes: [{ path: bash, args: [-c, 'sleep 1; exec sleep infinity 7<>/dev/tcp/relay4/80'], expected_final_state: running }] }
+  nat: { nat: symmetric }
+  relay: { count: 20, processes: [{ path: busybox, args: httpd -f, expected_final_state: running }] }
+  other: { count: 25, processes: [{ path: sleep, args: infinity, expected_final_state: running }] }
+faults: [{ do: pause, at: 5s, for: 1s..5s, hosts: other }]
+measures: { up: { link: up, hosts: client } }";
+    let script = r##"
+        const lanes = () => [...document.querySelectorAll(".lane")].map((lane) => lane.dataset.host);
+        const first = lanes();
+        [...document.querySelectorAll("#timeline button")].find((button) => button.textContent === "All hosts").click();
+        return [texts("#verdict #named button"), first, lanes().slice(0, 3), lanes().length, texts("#connections h3").slice(1, 4),
+            texts("#peers path title").map((text) => text.split(":")[0]), document.querySelectorAll("#measures path").length];"##;
+    let bench = Bench::default();
+    let near = ["client", "relay17", "relay5"];
+    let lists =
+        ["Stopped making progress: 0 of 2", "Busiest", "Open and idle, with nothing to deliver: 1"];
+    let expected =
+        json!([near[1..], near, near, 24, lists, ["client and relay3", "idler and relay4"], 1]);
+    assert_eq!(in_report(&bench, scenario, 1, script), expected);
+
+    let page = bench.tidelock("report run --around idler --out -").expect(0);
+    let names = bench.json("run/manifest.json")["hosts"].as_array().unwrap().clone();
+    let [idler, relay] =
+        ["idler", "relay4"].map(|name| names.iter().position(|host| host["name"] == name).unwrap());
+    page.says(&format!(r#""near":[{idler},{relay}]"#));
+    bench.tidelock("report run --around nobody --out -").expect(2).says("no host named nobody");
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
+use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, Ended, driftnet, edited};
 
 /// Each peer gets each of five messages after a delay of its own drawing, and says how large it was.
@@ -124,6 +125,43 @@ fn a_store_merges_its_runs_whether_their_traces_are_kept_expired_or_screened() {
     assert_eq!(measures(&bench, "store"), rows);
     bench.tidelock("sweep s.yaml --seeds 1..8 --store screened --screen --jobs 2").expect(0);
     assert_eq!(measures(&bench, "screened"), rows);
+}
+
+#[test]
+fn a_fleet_gives_the_measures_that_a_folder_does_and_compares_too() {
+    let mut fleet = Fleet::plan(Bench::default(), 1, 2).started();
+    fleet.start(Node::Worker(0));
+    let bench = &fleet.bench;
+    bench.write("s.yaml", GOSSIP);
+    fleet
+        .as_owner("compare s.yaml s.yaml --seeds 1..6 --store twice")
+        .expect(0)
+        .says("no difference shown");
+    bench.tidelock("sweep s.yaml --seeds 1..6 --store store --jobs 2").expect(0);
+    let of_fleet = fleet.as_reader("measures twice/2-s-yaml --json").expect(0);
+    assert_eq!(of_fleet.stdout, bench.tidelock("measures store --json").expect(0).stdout);
+}
+
+#[test]
+fn a_host_that_churn_has_taken_away_is_counted_apart() {
+    let gets = "sleep 3; echo got a";
+    let hosts = [
+        ("source", "sleep 2; echo publish a"),
+        ("stays", gets),
+        ("crashes", gets),
+        ("stops", gets),
+        ("deaf", "true"),
+    ];
+    let rest = r"
+faults:
+  - { do: churn, hosts: crashes, online: 2.5s, offline: 1s, between: 0s..3s }
+  - { do: churn, hosts: stops, online: 2.5s, leave: stop }
+  - { do: churn, hosts: [stays, deaf], online: 10s, offline: 1s }
+measures: { spread: { from: 'publish (\w+)', to: 'got (\w+)' } }
+";
+    let bench = Bench::default();
+    bench.run(&scripts(&hosts, rest), "run", "").expect(0);
+    assert_eq!(tally(&measures(&bench, "run")["spread"]), [1, 1, 2, 0, 0]);
 }
 
 #[test]

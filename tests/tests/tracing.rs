@@ -143,10 +143,10 @@ fn a_replay_shows_addresses_flags_structures_and_data() {
     assert_eq!(plain.lines().count(), replayed.lines().count());
     for call in [
         "clock_nanosleep(CLOCK_REALTIME, 0, {tv_sec=0, tv_nsec=5000000}, ",
-        "connect(3, {sa_family=AF_INET, sin_port=7000, sin_addr=10.0.0.2 /* server */}, 16) = 0",
-        r#"writev(3, [{iov_base="pi", iov_len=2}, {iov_base="ng\n", iov_len=3}], 2) = 5"#,
+        "connect(3<server:7000>, {sa_family=AF_INET, sin_port=7000, sin_addr=10.0.0.2 /* server */}, 16) = 0",
+        r#"writev(3<server:7000>, [{iov_base="pi", iov_len=2}, {iov_base="ng\n", iov_len=3}], 2) = 5"#,
         "poll([{fd=3, events=POLLIN, revents=POLLIN}], 1, -1) = 1",
-        r#"recvfrom(3, "ping\n", 200, MSG_PEEK, NULL, NULL) = 5"#,
+        r#"recvfrom(3<server:7000>, "ping\n", 200, MSG_PEEK, NULL, NULL) = 5"#,
         r#"["true", "an argument"]"#,
     ] {
         assert!(replayed.contains(call), "no {call} in\n{replayed}");

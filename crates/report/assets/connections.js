@@ -4,7 +4,8 @@ const endName = (end) => `${data.hosts[end.host].name}:${end.port}`;
 
 // Time runs down the page a row for each departure and arrival, so a burst and a long silence
 // both fit. Silences are named.
-function sequenceDiagram({ ends, packets }) {
+function sequenceDiagram({ drawn, packets }) {
+  const ends = drawn.map(([host, port]) => ({ host, port }));
   const [ROW, TOP, SIDES] = [13, 36, [92, 448]];
   const times = packets.flatMap((packet) => [[packet.sent_ns, packet, "sent"], [packet.delivered_ns, packet, "delivered"]])
     .filter(([ns]) => ns !== null).sort(([a], [b]) => a - b);
@@ -57,13 +58,14 @@ function endDetail(end) {
 }
 
 function connectionsSection() {
-  const { total, total_stalled, suspect, stalled, busiest } = data.connections;
+  const { total, total_stalled, total_stuck, suspect, stalled, busiest } = data.connections;
+  const [stuck, idle] = [stalled.slice(0, total_stuck), stalled.slice(total_stuck)];
   if (!total) return section("connections", "Connections", note("No TCP connection was made between hosts."));
   const detail = html("div", { id: "connection" });
   const choose = (connection) => show(detail, html("div", { class: "halves" },
     html("div", {}, html("h3", {}, "Packets around its last progress"), sequenceDiagram(connection)),
     html("div", {}, connection.ends.map(endDetail), html("h3", {}, "All its packets"),
-      command(`tidelock trace packets ${quoted(data.folder)} --connection ${quoted(connection.ends.map(endName).join(","))}`))));
+      command(`tidelock trace packets ${quoted(data.folder)} --connection ${quoted(connection.drawn.map(([host, port]) => endName({ host, port })).join(","))}`))));
   const state = (it) => {
     if (it.closed_ns !== null) return `closed at ${seconds(it.closed_ns)}`;
     if (!it.is_silent) return "open";
@@ -78,9 +80,10 @@ function connectionsSection() {
     ["State", state],
   ];
   const lists = [
-    suspect.length > 0 && ["Of the hosts that failed", suspect],
-    [`Stopped making progress: ${count(total_stalled)} of ${count(total)}`, stalled],
+    suspect.length > 0 && [neighbourhood.centre === null ? "Of the hosts that failed" : `Of ${data.hosts[neighbourhood.centre].name}`, suspect],
+    [`Stopped making progress: ${count(total_stuck)} of ${count(total)}`, stuck],
     ["Busiest", busiest],
+    idle.length > 0 && [`Open and idle, with nothing to deliver: ${count(total_stalled - total_stuck)}`, idle],
   ].filter(Boolean);
   const [, leading] = lists.find(([, rows]) => rows.length);
   return section("connections", "Connections", lists.map(([title, rows]) => [

@@ -64,13 +64,14 @@ function describeLane(host, ns) {
   return `${host.name}: ${harmless(texts.reverse().join("; ")) || "nothing runs"}`;
 }
 
-// Where they don't all fit one page, those that failed come first, and then those that were longest down or cut off.
+// Where they don't all fit one page, the first failure's hosts come first, then others that failed, and then those that were longest down or cut off.
 function hostsInOrder() {
   const trouble = (host) => blamed.has(host.name) ? Number.MAX_VALUE : host.lane
     .filter(([look]) => ["down", "paused", "cut_off"].includes(look)).flatMap(([, , spans]) => spans)
     .reduce((sum, [, length, percent]) => sum + length * percent, 0);
   if (data.hosts.length <= LANES_A_PAGE) return data.hosts;
-  return data.hosts.map((host) => [host, trouble(host)]).sort((a, b) => b[1] - a[1]).map(([host]) => host);
+  const byTrouble = data.hosts.map((host) => [host, trouble(host)]).sort((a, b) => b[1] - a[1]).map(([host]) => host);
+  return [...new Set([...neighbourhood.near.map((number) => data.hosts[number]), ...byTrouble])];
 }
 
 function legend() {

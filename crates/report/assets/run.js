@@ -53,6 +53,7 @@ function verdictSection() {
       ["Host", ({ host }) => (hostNumbers.has(host) ? hostLink(hostNumbers.get(host)) : host)],
       ["Failure", (failure) => html("pre", {}, harmless(failure.text), lastWords(failure))],
     ], data.failures, { first: 5 }),
+    leads(),
     command(`tidelock replay ${quoted(data.folder)}`),
     note("Digest ", html("code", {}, data.digest), data.version && `, from Tidelock ${data.version}`));
 }
@@ -113,4 +114,4 @@ function hostsSection() {
 }
 
 document.title = `Seed ${data.seed} ${data.outcome}`;
-document.body.append(verdictSection(), data.explanation ? explanationSection(data.explanation) : "", measuresSection(data.plots), timelineSection(), logSection(), connectionsSection(), linksSection(), hostsSection());
+document.body.append(verdictSection(), data.explanation ? explanationSection(data.explanation) : "", measuresSection(data.plots), timelineSection(), logSection(), connectionsSection(), peersSection(), linksSection(), hostsSection());

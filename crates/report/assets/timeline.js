@@ -126,10 +126,15 @@ function timelineSection() {
     changeView({ hosts: ordered.filter((host) => fits(host.name)), firstLane: 0 });
   };
   view.followers.push(() => show(buttons, viewButtons()), () => show(picture, plot(readout)));
-  changeView({ hosts: ordered });
+  // Among many hosts, the log is of use only if it begins with those that matter.
+  const { centre, named, near } = neighbourhood;
+  const isNarrowed = centre !== null || (named.length > 0 && data.hosts.length > LANES_A_PAGE);
   const hint = "Only these hosts";
+  const input = html("input", { placeholder: hint, "aria-label": hint, oninput, value: isNarrowed ? near.map((number) => data.hosts[number].name).join(" ") : "" });
+  const showAll = () => oninput({ target: Object.assign(input, { value: "" }) });
+  oninput({ target: input });
   return section("timeline", "Timeline",
-    html("div", { class: "controls" }, html("input", { placeholder: hint, "aria-label": hint, oninput }), buttons),
+    html("div", { class: "controls" }, input, isNarrowed && html("button", { onclick: showAll }, "All hosts"), buttons),
     legend(), readout, picture,
     data.are_marks_sampled && [
       note("There were too many events to list, so the later ones are a sample. The lanes have them all, and this lists every fault:"),

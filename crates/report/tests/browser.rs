@@ -92,7 +92,7 @@ fn explained_report(
     let scratch = tempfile::tempdir().unwrap();
     let path = scratch.path().join("run");
     script.draft(&path, 1).publish(publication).unwrap();
-    run_report(&Run::open(&path).unwrap(), signatures, explanation).unwrap()
+    run_report(&Run::open(&path).unwrap(), signatures, explanation, None).unwrap()
 }
 
 #[test]

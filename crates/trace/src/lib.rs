@@ -3,9 +3,11 @@
 mod block;
 mod checksum;
 mod composer_log;
+pub mod connections;
 mod diff;
 mod digest;
 mod error;
+pub mod follow;
 mod formats;
 pub mod headers;
 pub mod layout;

@@ -8,7 +8,7 @@ use xshell::cmd;
 
 use super::lab::Lab;
 
-const CHAOTIC_DRIFTNET: &str = include_str!("../../../examples/driftnet/chaos.yaml");
+pub const CHAOTIC_DRIFTNET: &str = include_str!("../../../examples/driftnet/chaos.yaml");
 const ETCD: &str = include_str!("../../../bench/stale_reads.yaml");
 /// The search has much luck in it, so the figures are of so many failing seeds.
 const SHRUNK_SEEDS: usize = 5;
@@ -47,7 +47,7 @@ pub fn shrink(lab: &mut Lab) -> Result<Vec<f64>> {
 }
 
 /// Leaves the run of the next of the `seeds` that fails at `run`, and returns its processor time.
-fn next_failure(
+pub fn next_failure(
     lab: &Lab,
     scenario: &Path,
     seeds: &mut impl Iterator<Item = u32>,
@@ -68,7 +68,7 @@ fn next_failure(
 }
 
 /// Returns what the command printed, and the processor time of all its processes.
-fn on_the_clock(command: xshell::Cmd<'_>) -> Result<(String, f64)> {
+pub fn on_the_clock(command: xshell::Cmd<'_>) -> Result<(String, f64)> {
     /// `cutime` and `cstime`, counted from after the program's name, in hundredths of a second.
     const FIELDS: std::ops::Range<usize> = 13..15;
     let reaped_s = || {

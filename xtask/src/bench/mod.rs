@@ -7,6 +7,7 @@ mod causes;
 mod lab;
 mod large_ledger;
 mod marks;
+mod measures;
 mod memory;
 mod networks;
 mod plot;

@@ -117,6 +117,13 @@ pub const ROWS: &[Row] = rows! {
     "explain" super::causes::explain {
         "explain" "from a failing full Driftnet to its relay and moment: CPU" "s" AtMost(135.0),
     }
+    "measures" super::measures::measures {
+        "measures" "four measures of the full Driftnet's 60 s, from its trace" "s" AtMost(5.0),
+        "measures-cpu" "the same: CPU" "s",
+    }
+    "follow" super::measures::follow {
+        "follow" "following a cell round its circuit in a failing full Driftnet: CPU" "s",
+    }
     "shrink" super::causes::shrink {
         "shrink" "shrinking three etcd members under chaos: CPU, the mean of five" "runs" AtMost(40.0),
         "shrink-worst" "the same, the dearest" "runs",

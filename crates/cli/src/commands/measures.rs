@@ -93,7 +93,9 @@ fn take_again(run: &Path, scenario: &Path) -> Result<Vec<Measured>> {
     let (run, scenario) = (Run::open(run)?, Scenario::load(scenario)?);
     crate::original::require_recorded(run.manifest(), None)?;
     let Manifest { hosts, ended_ns, .. } = run.manifest();
-    if !scenario.host_names().eq(hosts.iter().map(|host| host.name.as_str())) {
+    // A shared edge is a host of the run, after those of the scenario.
+    let own = hosts.iter().take(scenario.host_count());
+    if !scenario.host_names().eq(own.map(|host| host.name.as_str())) {
         let error = Error::new(Exit::BadInput, "the scenario has other hosts than the run");
         return Err(error.help("change only its `measures`"));
     }

@@ -19,6 +19,7 @@ pub mod import;
 pub mod init;
 pub mod known;
 pub mod measures;
+pub mod overlay;
 pub mod replay;
 pub mod report;
 pub mod results;

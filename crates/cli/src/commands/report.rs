@@ -32,6 +32,9 @@ pub struct ReportCommand {
     /// The file to make, which must not exist; - is stdout
     #[arg(long, value_name = "FILE.html")]
     out: PathBuf,
+    /// Begin with this host and its peers, in the lanes, the log and the connections of a run
+    #[arg(long, value_name = "HOST")]
+    around: Option<String>,
     #[command(flatten)]
     known: KnownFailures,
 }
@@ -42,6 +45,11 @@ impl ReportCommand {
             output::write_file(&self.out, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
         };
         match StoreAddress::unless_run(&self.path, self.fleet) {
+            Some(_) if self.around.is_some() => {
+                let error =
+                    Error::new(Exit::BadInput, "--around is for one run, and this is a store");
+                return Err(error.help("`tidelock fetch` gets a run from it"));
+            }
             Some(address) => {
                 let known = self.known.read(&address)?;
                 write(address.with_sweep(async |sweep| sweep_page(&sweep, known).await)?)?
@@ -56,7 +64,8 @@ impl ReportCommand {
             None => {
                 let run = original::open_to_show(&self.path)?;
                 let explanation = provenance::explanation(run.manifest());
-                write(tidelock_report::run_report(&run, signature, explanation)?)?;
+                let centre = self.around.map(|name| run.host(&name)).transpose()?;
+                write(tidelock_report::run_report(&run, signature, explanation, centre)?)?;
             }
         }
         Ok(Exit::Passed)

@@ -29,6 +29,8 @@ Examples:
   tidelock trace packets run41 --host relay7 --pcap relay7.pcap
   tidelock trace output run41 --host 'relay*' --host client3
   tidelock trace output night.store --grep 'stepping down' --before-failure
+  tidelock trace peers run41 --at 100s --dot
+  tidelock trace follow run41 --host client3 --at 12.5s
   tidelock trace perfetto run41 --host relay7 --to 5s --out relay7.json")]
 pub struct Trace {
     #[command(subcommand)]
@@ -81,6 +83,10 @@ enum View {
         #[arg(long)]
         json: bool,
     },
+    /// List which hosts exchange data with which, through NATs
+    Peers(super::overlay::Peers),
+    /// Follow a message from host to host, back to where it began and on to where it stopped
+    Follow(super::overlay::Follow),
     /// List the faults that took effect, on hosts and on their links
     Faults {
         #[command(flatten)]
@@ -200,6 +206,8 @@ impl Trace {
                 })
             }
             View::Output { part, lines, json } => show_output(part, lines, style(json)),
+            View::Peers(command) => command.execute(),
+            View::Follow(command) => command.execute(),
             View::Faults { part, json } => {
                 let (run, filter) = part.open()?;
                 write_to(None, |out| show::faults(&run, &filter, style(json), out))
@@ -333,7 +341,7 @@ impl Calls {
     }
 }
 
-fn style(json: bool) -> Style {
+pub(super) fn style(json: bool) -> Style {
     if json { Style::Json } else { Style::Text }
 }
 

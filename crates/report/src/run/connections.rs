@@ -1,4 +1,4 @@
-//! The connections worth a look: the last ones of hosts that failed, those that are open but have
+//! The connections worth a look: the last ones of hosts that failed, those that wait for the network and have
 //! stopped making progress, and the busiest.
 
 use std::cmp::Reverse;
@@ -8,19 +8,15 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tidelock_protocol::record::Dropped;
 use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_trace::connections::Conversation;
 use tidelock_trace::headers::{Tcp, Transport};
 use tidelock_trace::{AddressPattern, Connection, Filter, Result, Run};
-
-use super::flow::Flow;
-use super::host::Scan;
 
 const MAX_SUSPECT: usize = 20;
 const MAX_STALLED: usize = 60;
 const MAX_BUSIEST: usize = 15;
 /// A silence counts if it is this much longer than two round trips.
 const MIN_SILENCE: Span = Span::from_secs(1);
-/// A run of an older format is shown as its own build showed it, with an abandoned connect still open.
-const FIRST_FORMAT_WITH_ABANDONED: u64 = 10;
 /// A diagram shows so many packets up to the last progress, and so many after it.
 const PACKETS_BEFORE: usize = 20;
 const PACKETS_AFTER: usize = 14;
@@ -28,7 +24,9 @@ const PACKETS_AFTER: usize = 14;
 #[derive(Serialize)]
 pub struct Connections {
     total: usize,
+    /// Those that are open and silent. Unless it is stuck, such a one is only idle.
     total_stalled: usize,
+    total_stuck: usize,
     suspect: Vec<Shown>,
     stalled: Vec<Shown>,
     busiest: Vec<Shown>,
@@ -45,6 +43,8 @@ struct Shown {
     /// The silence is more than round trips explain.
     is_silent: bool,
     packets: Vec<Arrow>,
+    /// The ends of the opener's own leg, whose packets are drawn. The second may be a NAT.
+    drawn: [(HostId, u16); 2],
     /// When another connection took over its ports.
     #[serde(skip)]
     until: Instant,
@@ -70,21 +70,13 @@ struct Arrow {
 }
 
 impl Connections {
-    pub fn choose(run: &Run, scans: &[Scan], suspects: &BTreeMap<HostId, Instant>) -> Result<Self> {
-        let mut all = Vec::new();
-        for (host, scan) in run.hosts().into_iter().zip(scans) {
-            for (&(source, destination), flows) in &scan.flows {
-                let Some(peer) = scans.get(flows[0].peer.index()) else { continue };
-                let back = peer.flows.get(&(destination, source)).map_or(&[][..], Vec::as_slice);
-                let ends = [(host, source.port()), (flows[0].peer, destination.port())];
-                let opened_here = pair(flows, back, source < destination);
-                all.extend(
-                    opened_here
-                        .map(|(flow, other, until)| Shown::new(run, ends, flow, other, until)),
-                );
-            }
-        }
-
+    pub fn choose(
+        run: &Run,
+        conversations: &[Conversation<'_>],
+        suspects: &BTreeMap<HostId, Instant>,
+    ) -> Result<Self> {
+        let all =
+            Vec::from_iter(conversations.iter().map(|conversation| Shown::new(run, conversation)));
         let mut suspect: Vec<&Shown> =
             all.iter().filter(|it| it.lead(suspects).is_some()).collect();
         suspect.sort_by_key(|it| it.lead(suspects));
@@ -99,6 +91,7 @@ impl Connections {
         Ok(Self {
             total: all.len(),
             total_stalled: stalled.len(),
+            total_stuck: stalled.iter().filter(|it| it.is_stuck()).count(),
             suspect: draw(&suspect, MAX_SUSPECT)?,
             stalled: draw(&stalled, MAX_STALLED)?,
             busiest: draw(&busiest, MAX_BUSIEST)?,
@@ -106,65 +99,34 @@ impl Connections {
     }
 }
 
-/// Of the connections that two ports have had, those that were opened from the side of `flows`. Each comes
-/// with its answer among those that go `back`, and the time at which the next connection began.
-fn pair<'a>(
-    flows: &'a [Flow],
-    back: &'a [Flow],
-    wins_ties: bool,
-) -> impl Iterator<Item = (&'a Flow, Option<&'a Flow>, Instant)> {
-    let sides = flows.iter().map(|it| (it, true)).chain(back.iter().map(|it| (it, false)));
-    let mut by_time = Vec::from_iter(sides);
-    by_time.sort_by_key(|&(flow, is_ours)| (flow.opened, is_ours != wins_ties));
-    let mut rest = by_time.into_iter().peekable();
-    let connections = std::iter::from_fn(move || {
-        let (first, is_ours) = rest.next()?;
-        let answer = rest.next_if(|it| it.1 != is_ours).map(|it| it.0);
-        let until = rest.peek().map_or(Instant::NEVER, |it| it.0.opened);
-        Some(is_ours.then_some((first, answer, until)))
-    });
-    connections.flatten()
-}
-
 impl Shown {
-    fn new(
-        run: &Run,
-        ends: [(HostId, u16); 2],
-        flow: &Flow,
-        other: Option<&Flow>,
-        until: Instant,
-    ) -> Self {
-        let abandoned = flow
-            .abandoned_by(run.manifest().ended_ns)
-            .filter(|_| run.manifest().format >= FIRST_FORMAT_WITH_ABANDONED);
-        let end = |(host, port), own: Option<&Flow>, opposite| End {
-            host,
-            port,
-            bytes: own.map_or(0, |it| it.bytes),
-            retransmissions: own.map_or(0, |it| it.retransmissions),
-            needs: own.filter(|_| abandoned.is_none()).and_then(|it| it.needs(opposite)),
+    fn new(run: &Run, conversation: &Conversation<'_>) -> Self {
+        let &Conversation { sides, first_leg, opened, progressed, closed, until, .. } =
+            conversation;
+        let end = |place: usize| End {
+            host: sides[place].host,
+            port: sides[place].port,
+            bytes: sides[place].flow.map_or(0, |flow| flow.bytes),
+            retransmissions: sides[place].flow.map_or(0, |flow| flow.retransmissions),
+            needs: conversation.needs(place),
         };
-        let flows = || [Some(flow), other].into_iter().flatten();
-        let progressed_ns = flows().map(|it| it.progressed).fold(flow.opened, Instant::max);
-        let is_over =
-            flows().any(|it| it.was_reset) || flows().filter(|it| it.closed.is_some()).count() == 2;
-        let closes = flows().filter_map(|it| it.closed).filter(|_| is_over);
-        let closed_ns = closes.map(|closed| (closed < progressed_ns, closed)).min().map(|it| it.1);
-        let closed_ns = closed_ns.or(abandoned.map(|due| due.min(until).max(progressed_ns)));
-        let closed_ns = closed_ns.or((until < Instant::NEVER).then_some(until.max(progressed_ns)));
-        let silence_ns = closed_ns.unwrap_or(run.manifest().ended_ns) - progressed_ns;
+        let ended = run.manifest().ended_ns;
+        let silence_ns = closed.unwrap_or(ended) - progressed;
         // A close that is under way is not silence.
-        let closing = flows().filter_map(|it| it.closed).filter(|_| !is_over).max();
-        let closing_for = closing.map_or(Span::MAX, |since| run.manifest().ended_ns - since);
-        let latency = run.world().path(ends[0].0, ends[1].0, progressed_ns).latency;
+        let closing_for = conversation.closing_since().map_or(Span::MAX, |since| ended - since);
+        let latency = run.world().path(sides[0].host, sides[1].host, progressed).latency;
         Self {
-            ends: [end(ends[0], Some(flow), other), end(ends[1], other, Some(flow))],
-            opened_ns: flow.opened,
-            progressed_ns,
+            ends: [end(0), end(1)],
+            opened_ns: opened,
+            progressed_ns: progressed,
             silence_ns,
-            closed_ns,
+            closed_ns: closed,
             is_silent: silence_ns.min(closing_for) > MIN_SILENCE + latency * 4,
             packets: Vec::new(),
+            drawn: [
+                (first_leg.sender, first_leg.source.port()),
+                (first_leg.next, first_leg.destination.port()),
+            ],
             until,
         }
     }
@@ -181,8 +143,8 @@ impl Shown {
     }
 
     fn with_packets(&self, run: &Run) -> Result<Self> {
-        let ends = self.ends.each_ref();
-        let ends = ends.map(|end| AddressPattern { host: Some(end.host), port: Some(end.port) });
+        let ends =
+            self.drawn.map(|(host, port)| AddressPattern { host: Some(host), port: Some(port) });
         let filter = Filter {
             from: self.opened_ns.max(self.progressed_ns - Span::from_secs(30)),
             to: self.until - Span::from_nanos(1),

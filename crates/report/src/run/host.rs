@@ -1,17 +1,16 @@
 //! All that the report learns from one pass over one host's records.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::collections::VecDeque;
+use std::net::Ipv4Addr;
 
 use serde::Serialize;
-use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, Sent, Status, Stream};
+use tidelock_protocol::record::{Crossing, Event, Received, Record, Sent, Status, Stream};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_runner::faults_of_link;
-use tidelock_trace::headers::{Headers, Transport};
+use tidelock_trace::connections::HostFlows;
 use tidelock_trace::show::{Described, Line, Signatures, link_changes};
 use tidelock_trace::{Downlink, Entry, HostSummary, Result, Run};
 
-use super::flow::Flow;
 use super::lane::Lane;
 use super::output::Output;
 use super::shown_strikes::is_shown;
@@ -26,8 +25,6 @@ pub struct Scan {
     pub traffic: Traffic,
     pub faults: Vec<(Instant, String)>,
     pub fault_sampler: Sampler,
-    /// By source and destination, the connections that have used those, in order.
-    pub flows: BTreeMap<(SocketAddr, SocketAddr), Vec<Flow>>,
     /// The copies of a multicast or a broadcast share one crossing.
     last_up: Option<Crossing>,
 }
@@ -45,7 +42,7 @@ pub struct HostView {
     waiting: Vec<String>,
     /// If it failed, the calls before that.
     last_calls: Vec<String>,
-    output: Output,
+    pub output: Output,
     pub lane: Lane,
 }
 
@@ -67,8 +64,8 @@ impl Scan {
         output_bytes: usize,
         failed_at: Option<Instant>,
         focus: Instant,
-    ) -> Result<Self> {
-        let mut scan = Self::new(run, id, focus);
+    ) -> Result<(Self, HostFlows)> {
+        let (mut scan, mut flows) = (Self::new(run, id, focus), HostFlows::new(id));
         let (mut strikes, mut later_output) = (Vec::new(), Output::default());
         let (mut last_calls, mut downlink) = (VecDeque::new(), Downlink::default());
         let ended = run.manifest().ended_ns;
@@ -76,6 +73,7 @@ impl Scan {
         while let Some(entry) = cursor.read()? {
             let Entry { at, record, .. } = entry;
             scan.summary.observe(at, &record);
+            flows.observe(at, &record);
             downlink.observe(at, &record).for_each(|packet| scan.received(&packet));
             match record {
                 Record::Call(_) => scan.traffic.count_call(at),
@@ -123,7 +121,7 @@ impl Scan {
         scan.host.lane.add_services(&scan.summary, ended);
         strikes.retain(|&(at, strike)| is_shown(&scan.summary, at, strike));
         scan.host.lane.add_faults(faults_of_link(run.world_of(id), id, ended), &strikes, ended);
-        Ok(scan)
+        Ok((scan, flows))
     }
 
     fn new(run: &Run, id: HostId, focus: Instant) -> Self {
@@ -144,15 +142,7 @@ impl Scan {
         let summary = HostSummary::default();
         let (faults, fault_sampler) =
             (link_changes(run, id), Sampler::new(run.manifest().ended_ns, focus));
-        Self {
-            host,
-            summary,
-            traffic,
-            faults,
-            fault_sampler,
-            flows: BTreeMap::new(),
-            last_up: None,
-        }
+        Self { host, summary, traffic, faults, fault_sampler, last_up: None }
     }
 
     fn received(&mut self, &Received { arrival, length, down, dropped, .. }: &Received) {
@@ -165,18 +155,6 @@ impl Scan {
         let (bytes, is_dropped) = (sent.packet.length(), sent.dropped.is_some());
         self.host.up.observe(at, bytes, up, is_dropped);
         self.traffic.count_packet(at, up.map_or(0, |_| bytes as u64), is_dropped);
-        // One for an address that no host has is recorded as if it were for its own source.
-        if sent.dropped != Some(Dropped::NoRoute)
-            && let Some(Headers { source, destination, transport: Transport::Tcp(tcp) }) =
-                Headers::parse(sent.packet.headers())
-        {
-            let flows = self.flows.entry((source, destination)).or_default();
-            if flows.last().is_none_or(|flow| flow.is_replaced_by(&tcp)) {
-                flows.push(Flow::new(sent.destination, at, &tcp));
-            }
-            let flow = flows.last_mut().expect("there is one now");
-            flow.observe(at, &tcp, sent.packet.payload_bytes() as u32);
-        }
     }
 
     fn describe_processes(&mut self) {

@@ -2,9 +2,9 @@
 //! and hosts that deserve a closer look are read again.
 
 mod connections;
-mod flow;
 mod host;
 mod lane;
+mod neighbourhood;
 mod operations;
 mod output;
 mod partitions;
@@ -16,12 +16,14 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use serde::Serialize;
 use tidelock_protocol::{HostId, Instant};
+use tidelock_trace::connections::{HostFlows, Overlay, conversations};
 use tidelock_trace::show::Signatures;
 use tidelock_trace::{Counts, Digest, Result, Run, Verdict};
 
 use self::connections::Connections;
 use self::host::{HostView, Scan};
 use self::lane::Lane;
+use self::neighbourhood::Neighbourhood;
 use self::operations::Operations;
 use self::timeline::{Marks, Traffic};
 use crate::measures::{self, Plot, Row};
@@ -52,26 +54,51 @@ struct Data<'a> {
     #[serde(flatten)]
     marks: Marks,
     connections: Connections,
+    neighbourhood: Neighbourhood,
     hosts: Vec<HostView>,
 }
 
-/// `explanation` is what `tidelock explain --json` has printed for the run, if anything.
+/// `explanation` is what `tidelock explain --json` has printed for the run, if anything. The page begins with the
+/// `centre` and its peers, if there is one.
 pub fn run_report(
     run: &Run,
     signatures: Signatures,
     explanation: Option<serde_json::Value>,
+    centre: Option<HostId>,
 ) -> Result<String> {
     let manifest = run.manifest();
-    let suspects = suspects(run);
     let first_failure = manifest.verdict.failures.iter().find_map(|failure| failure.at_ns);
     let focus = first_failure.unwrap_or(Instant::NEVER).min(manifest.ended_ns);
+    let mut suspects = suspects(run);
+    if let Some(centre) = centre {
+        suspects = BTreeMap::from([(centre, suspects.get(&centre).copied().unwrap_or(focus))]);
+    }
     let share = (OUTPUT_BYTES / manifest.hosts.len().max(1)).clamp(256, 256 << 10);
     let scans = run.hosts().into_par_iter().map(|host| {
         let failed_at = suspects.get(&host).copied();
         let output_bytes = share.max(failed_at.map_or(0, |_| SUSPECT_OUTPUT_BYTES));
         Scan::of(run, signatures, host, output_bytes, failed_at, focus)
     });
-    let mut scans: Vec<Scan> = scans.collect::<Result<_>>()?;
+    let (mut scans, flows): (Vec<Scan>, Vec<HostFlows>) =
+        scans.collect::<Result<Vec<_>>>()?.into_iter().unzip();
+    let conversations = conversations(&flows, manifest.format, manifest.ended_ns);
+    let blamed =
+        manifest.verdict.failures.first().and_then(|first| run.host(first.host.as_ref()?).ok());
+    let last_words = blamed.map(|host| scans[host.index()].host.output.last_words(focus));
+    let overlay = Overlay::of(&flows, &conversations, None);
+    let neighbourhood =
+        Neighbourhood::of(run, &overlay, centre, blamed, &last_words.unwrap_or_default());
+    // The hosts that a reader sees first get as much room as those that failed.
+    let near = neighbourhood
+        .near
+        .par_iter()
+        .filter(|host| !suspects.contains_key(host) && share < SUSPECT_OUTPUT_BYTES);
+    let again = near.map(|&host| {
+        Ok((host, Scan::of(run, signatures, host, SUSPECT_OUTPUT_BYTES, None, focus)?.0))
+    });
+    for (host, scan) in again.collect::<Result<Vec<_>>>()? {
+        scans[host.index()] = scan;
+    }
     let operations = Operations::of(run, &mut scans, focus)?;
     partitions::add(run.world(), &mut scans, manifest.ended_ns);
     Lane::coarsen(scans.iter_mut().map(|scan| &mut scan.host.lane));
@@ -95,7 +122,8 @@ pub fn run_report(
         counts,
         traffic,
         marks: timeline::marks(&scans, manifest.ended_ns, focus),
-        connections: Connections::choose(run, &scans, &suspects)?,
+        connections: Connections::choose(run, &conversations, &suspects)?,
+        neighbourhood,
         hosts: scans.into_iter().map(|scan| scan.host).collect(),
     };
     let scripts = [
@@ -103,6 +131,7 @@ pub fn run_report(
         include_str!("../../assets/lanes.js"),
         include_str!("../../assets/log.js"),
         include_str!("../../assets/connections.js"),
+        include_str!("../../assets/peers.js"),
         include_str!("../../assets/explanation.js"),
         include_str!("../../assets/measures.js"),
         include_str!("../../assets/run.js"),

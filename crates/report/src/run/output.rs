@@ -38,6 +38,13 @@ impl Output {
         self.pieces.push_back((at, stream == Stream::Stderr, text));
     }
 
+    /// Returns the last line of stderr that was written by then.
+    pub fn last_words(&self, by: Instant) -> String {
+        let said = self.pieces.iter().filter(|&&(at, is_error, _)| is_error && at <= by);
+        let said = String::from_iter(said.map(|(.., text)| text.as_str()));
+        said.trim_end().lines().last().unwrap_or_default().into()
+    }
+
     pub fn append(&mut self, later: Self) {
         self.pieces.extend(later.pieces);
         self.is_cut |= later.is_cut;

@@ -94,12 +94,26 @@ impl Invocation<'_> {
         f: &mut fmt::Formatter<'_>,
         memory: Option<Memory<'_>>,
     ) -> fmt::Result {
+        self.write_with_peers(f, memory, &|_| None)
+    }
+
+    pub(super) fn write_with_peers(
+        &self,
+        f: &mut fmt::Formatter<'_>,
+        memory: Option<Memory<'_>>,
+        peer_of: &dyn Fn(i32) -> Option<String>,
+    ) -> fmt::Result {
         write!(f, "{}(", call_name(self.number))?;
         for (place, argument) in self.arguments().enumerate() {
             f.write_str(if place == 0 { "" } else { ", " })?;
             match memory.and_then(|memory| self.pointee(place, argument, memory)) {
                 Some(text) => f.write_str(&text)?,
                 None => write!(f, "{argument}")?,
+            }
+            if let Argument::Descriptor(descriptor) = argument
+                && let Some(peer) = peer_of(descriptor)
+            {
+                write!(f, "<{peer}>")?;
             }
         }
         f.write_str(")")

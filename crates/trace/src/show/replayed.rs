@@ -12,6 +12,7 @@ use tidelock_protocol::call::Access;
 use tidelock_protocol::io_uring::Opcode;
 use tidelock_protocol::record::{DETACHED_THREAD, Decoded, Decoder, Event, Frame, Record};
 
+use super::named::Peers;
 use super::syscalls::line;
 use super::{Line, Signatures, Style};
 use crate::{Cursor, Error, Filter, Result, Run};
@@ -26,6 +27,7 @@ pub struct Replayed<'a> {
     signatures: Signatures,
     style: Style,
     stored: Cursor<'a>,
+    peers: Peers,
     decoder: Decoder,
     /// By thread, those of the call that it is in.
     accesses: BTreeMap<u32, Vec<u8>>,
@@ -40,7 +42,17 @@ impl<'a> Replayed<'a> {
         style: Style,
     ) -> Self {
         let (stored, (decoder, accesses)) = (run.records(host), Default::default());
-        Self { run, host, filter, signatures, style, stored, decoder, accesses }
+        Self {
+            run,
+            host,
+            filter,
+            signatures,
+            style,
+            stored,
+            peers: Peers::read(run, filter),
+            decoder,
+            accesses,
+        }
     }
 
     /// Lists the calls in the replay's next frames. It breaks once it is past the filter's times.
@@ -89,7 +101,7 @@ impl<'a> Replayed<'a> {
                 let accesses = &Vec::from_iter(Access::all_in(&accesses));
                 let shown = Line { run, signatures, host, entry, accesses: Some(accesses) };
                 if self.filter.covers(at)
-                    && let Some(text) = line(&shown, self.filter, self.style)
+                    && let Some(text) = line(&shown, &self.peers, self.filter, self.style)
                 {
                     writeln!(out, "{text}")?;
                 }

@@ -9,6 +9,7 @@ use tidelock_protocol::record::{Call, Event, Record, Returned};
 use tidelock_protocol::{HostId, Instant};
 
 use super::call::{Argument, Invocation, Signatures, call_name, errno_name};
+use super::named::{Named, Peers};
 use super::printer::print;
 use super::{Line, Style, write_json_line};
 use crate::read::Item;
@@ -28,6 +29,9 @@ struct Row<'a> {
     /// Only from a replay: what each argument points to, as in the text form.
     #[serde(skip_serializing_if = "Option::is_none")]
     pointees: Option<Vec<Option<String>>>,
+    /// `HOST:PORT`, if a descriptor that it takes or accepts is a connection to another host.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    peer: Option<String>,
     /// -1 with an errno, and null if the call never returned.
     result: Option<i64>,
     errno: Option<Cow<'static, str>>,
@@ -62,8 +66,9 @@ pub fn syscalls(
     style: Style,
     out: &mut dyn Write,
 ) -> Result<()> {
+    let peers = &Peers::read(run, filter);
     let line_of = |host, entry: &Entry<'_>| {
-        line(&Line { run, signatures, host, entry, accesses: None }, filter, style)
+        line(&Line { run, signatures, host, entry, accesses: None }, peers, filter, style)
     };
     let pick = |host, entry: &Entry<'_>| match *entry {
         Entry { number, at, record: Record::Call(call), .. } => {
@@ -107,8 +112,8 @@ pub fn syscalls(
             let entry = &Entry { number, at, record: Record::Call(call), chunk_hash: None };
             let line = Line { run, signatures, host, entry, accesses: None };
             match style {
-                Style::Text => writeln!(out, "{line}"),
-                Style::Json => write_json_line(out, &row(&line, &call)),
+                Style::Text => writeln!(out, "{}", Named { line: &line, peers }),
+                Style::Json => write_json_line(out, &row(&line, peers, &call)),
             }
         }
         Listed::Other(line) => writeln!(out, "{line}"),
@@ -117,11 +122,16 @@ pub fn syscalls(
 }
 
 /// `None` if the list doesn't have the record.
-pub(super) fn line(line: &Line<'_>, filter: &Filter, style: Style) -> Option<String> {
+pub(super) fn line(
+    line: &Line<'_>,
+    peers: &Peers,
+    filter: &Filter,
+    style: Style,
+) -> Option<String> {
     match (style, &line.entry.record) {
         (_, record) if !is_wanted(filter, line.signatures, record) => None,
-        (Style::Text, _) => Some(line.to_string()),
-        (Style::Json, Record::Call(call)) => Some(json(line, call)),
+        (Style::Text, _) => Some(Named { line, peers }.to_string()),
+        (Style::Json, Record::Call(call)) => Some(json(line, peers, call)),
         (
             Style::Json,
             &Record::Event(Event::Waiting { process, thread, number, arguments, since }),
@@ -138,17 +148,17 @@ pub(super) fn line(line: &Line<'_>, filter: &Filter, style: Style) -> Option<Str
                 other_hash: 0,
                 text: &[],
             };
-            Some(json(line, &call))
+            Some(json(line, peers, &call))
         }
         (Style::Json, _) => None,
     }
 }
 
-fn json(line: &Line<'_>, call: &Call<'_>) -> String {
-    serde_json::to_string(&row(line, call)).expect("a row is plain data")
+fn json(line: &Line<'_>, peers: &Peers, call: &Call<'_>) -> String {
+    serde_json::to_string(&row(line, peers, call)).expect("a row is plain data")
 }
 
-fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
+fn row<'a>(line: &Line<'a>, peers: &Peers, call: &Call<'a>) -> Row<'a> {
     let (result, errno) = match call.result {
         Returned::Value(value) => (Some(value as i64), None),
         Returned::Errno(errno) => (Some(-1), Some(errno_name(errno))),
@@ -169,6 +179,7 @@ fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
         number: call.number,
         args: invocation.arguments().collect(),
         pointees,
+        peer: peers.of_call(line, call),
         result,
         errno,
         started_ns: call.started,

@@ -1,7 +1,8 @@
 //! One direction of a TCP connection, as its sender's packets show it.
 
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_trace::headers::Tcp;
+
+use crate::headers::Tcp;
 
 #[derive(Clone, Copy)]
 pub struct Flow {
@@ -16,6 +17,7 @@ pub struct Flow {
     pub retransmissions: u64,
     first_sequence: u32,
     next_sequence: u32,
+    first_acknowledged: Option<u32>,
     acknowledged: Option<u32>,
     window: u16,
     /// If it began with a reset, what that acknowledged.
@@ -34,7 +36,7 @@ fn ahead(later: u32, earlier: u32) -> u32 {
 }
 
 impl Flow {
-    pub fn new(peer: HostId, at: Instant, first: &Tcp) -> Self {
+    pub(super) fn new(peer: HostId, at: Instant, first: &Tcp) -> Self {
         Self {
             peer,
             opened: at,
@@ -45,6 +47,7 @@ impl Flow {
             retransmissions: 0,
             first_sequence: first.sequence,
             next_sequence: first.sequence,
+            first_acknowledged: None,
             acknowledged: None,
             window: first.window,
             refused: first.acknowledgment.filter(|_| first.reset),
@@ -52,13 +55,31 @@ impl Flow {
         }
     }
 
+    pub(super) fn is_refusal(&self) -> bool {
+        self.refused.is_some()
+    }
+
+    pub(super) fn has_acknowledged(&self) -> bool {
+        self.acknowledged.is_some()
+    }
+
+    /// Returns the sequence number of its first byte of data, which follows the SYN.
+    pub(crate) fn first_byte(&self) -> u32 {
+        self.first_sequence.wrapping_add(1)
+    }
+
+    /// The same for the opposite direction.
+    pub(crate) fn first_byte_back(&self) -> Option<u32> {
+        self.first_acknowledged
+    }
+
     /// Whether `tcp` opens another connection between the same ports.
-    pub fn is_replaced_by(&self, tcp: &Tcp) -> bool {
+    pub(super) fn is_replaced_by(&self, tcp: &Tcp) -> bool {
         let is_refusal = tcp.reset && self.refused.is_some() && tcp.acknowledgment != self.refused;
         tcp.syn && tcp.sequence != self.first_sequence || is_refusal
     }
 
-    pub fn observe(&mut self, at: Instant, tcp: &Tcp, payload_bytes: u32) {
+    pub(super) fn observe(&mut self, at: Instant, tcp: &Tcp, payload_bytes: u32) {
         if tcp.fin || tcp.reset {
             self.closed.get_or_insert(at);
             self.was_reset |= tcp.reset;
@@ -82,18 +103,19 @@ impl Flow {
         }
         if !tcp.reset {
             self.acknowledged = tcp.acknowledgment.or(self.acknowledged);
+            self.first_acknowledged = self.first_acknowledged.or(self.acknowledged);
             self.window = tcp.window;
         }
     }
 
     /// A socket that is closed while it connects sends nothing, and so shows that only by not repeating its SYN.
     /// Returns when that SYN was due, if it was before the run `ended`.
-    pub fn abandoned_by(&self, ended: Instant) -> Option<Instant> {
+    pub(super) fn abandoned_by(&self, ended: Instant) -> Option<Instant> {
         self.next_syn.filter(|&due| due < ended)
     }
 
     /// What this end needs from the network, if anything. `other` is the opposite direction.
-    pub fn needs(&self, other: Option<&Self>) -> Option<String> {
+    pub(super) fn needs(&self, other: Option<&Self>) -> Option<String> {
         if self.was_reset || other.is_some_and(|other| other.was_reset) {
             return None;
         }

@@ -80,8 +80,11 @@ fn start_times(world: World<'_>, options: Options) -> Vec<Instant> {
         return vec![Instant::ZERO; world.host_count()];
     }
     let mut times = vec![Instant::NEVER; world.host_count()];
+    let mut first_departure = Instant::NEVER;
     for host in world.hosts() {
         let plan = world.plan(host);
+        first_departure =
+            plan.absences.first().map_or(Instant::NEVER, |first| first.from).min(first_departure);
         let first = plan.processes.iter().map(|process| process.start).min();
         times[host.index()] = times[host.index()].min(first.unwrap_or(Instant::ZERO));
         for collection in &plan.collections {
@@ -93,6 +96,10 @@ fn start_times(world: World<'_>, options: Options) -> Vec<Instant> {
                 Effect::EndRun(_) => {}
             }
         }
+    }
+    // A host that leaves tells others so.
+    for time in times.iter_mut().filter(|time| first_departure < **time + START_WINDOW) {
+        *time = Instant::ZERO;
     }
     times
 }

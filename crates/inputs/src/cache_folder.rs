@@ -68,6 +68,24 @@ impl CacheFolder {
         Ok(draft.persist(self.path.join(name.to_string()))?)
     }
 
+    /// Keeps `body` after a checksum of it and of its `name`.
+    pub fn write_checked(&self, name: blake3::Hash, body: &[u8]) -> io::Result<()> {
+        let mut draft = self.draft()?;
+        io::Write::write_all(
+            &mut draft,
+            &[blake3::keyed_hash(name.as_bytes(), body).as_bytes(), body].concat(),
+        )?;
+        self.keep(name, draft).map(drop)
+    }
+
+    /// Returns that body, unless the `entry` is damaged, cut short or under another's name.
+    pub fn read_checked(name: blake3::Hash, entry: &File) -> Option<Vec<u8>> {
+        let mut entry = tidelock_untrusted::budget::read_file(entry).ok()?;
+        let (checksum, body) = entry.split_first_chunk()?;
+        (blake3::keyed_hash(name.as_bytes(), body) == *checksum)
+            .then(|| entry.split_off(blake3::OUT_LEN))
+    }
+
     pub fn remove(&self, name: blake3::Hash) -> io::Result<()> {
         Directory::open(&self.path)?.remove_file(&name.to_hex())
     }

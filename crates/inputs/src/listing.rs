@@ -248,6 +248,14 @@ impl Listing {
         Ok(())
     }
 
+    /// Leaves out the files of `prepare`, which each run makes again.
+    pub fn without_prepared(mut self) -> Self {
+        self.0.retain(|path, _| {
+            !path.as_path().starts_with(tidelock_protocol::lower::PREPARED_IMAGE)
+        });
+        self
+    }
+
     /// The answers that `known` can't give.
     pub fn beyond(&self, known: &Self) -> Self {
         let mut rest = Self::default();

@@ -5,7 +5,7 @@
 //! or under another's name counts as missing, and is written again. No failure here fails a run.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -48,16 +48,10 @@ impl PatchCache {
 
     fn write(&self, name: blake3::Hash, patch: &Option<Patch>) -> io::Result<()> {
         let body = postcard::to_allocvec(patch).map_err(io::Error::other)?;
-        let checksum = blake3::keyed_hash(name.as_bytes(), &body);
-        let mut draft = self.folder.draft()?;
-        draft.write_all(&[checksum.as_bytes(), &body[..]].concat())?;
-        self.folder.keep(name, draft).map(drop)
+        self.folder.write_checked(name, &body)
     }
 }
 
 fn read(name: blake3::Hash, entry: &File) -> Option<Option<Patch>> {
-    let entry = tidelock_untrusted::budget::read_file(entry).ok()?;
-    let (checksum, body) = entry.split_first_chunk()?;
-    (blake3::keyed_hash(name.as_bytes(), body) == *checksum).then_some(())?;
-    postcard::from_bytes(body).ok()
+    postcard::from_bytes(&CacheFolder::read_checked(name, entry)?).ok()
 }

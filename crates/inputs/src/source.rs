@@ -126,6 +126,10 @@ impl Source {
         self
     }
 
+    pub fn with_prepared(self, files: crate::Prepared) -> Self {
+        self.with_image(tidelock_protocol::lower::PREPARED_IMAGE, Self::over(files))
+    }
+
     /// The bytes of the file that a guest would find at `path`, if there is one.
     pub fn contents(&self, path: &Path) -> Result<Option<Vec<u8>>> {
         let (place, fact) = Listing::default().follow(self, path)?;
@@ -281,8 +285,8 @@ impl Source {
 
     /// What [`Self::look`] would give as the file's hash, if that is known without reading it.
     pub(crate) fn recorded_hash(&self, path: &Name) -> Option<Hash> {
-        let is_from_base =
-            self.mounts.is_empty() && self.images.is_empty() && path.is_normal_path();
+        let is_in_image = self.images.contains_key(&split_image(path.as_bytes()).0.into());
+        let is_from_base = self.mounts.is_empty() && !is_in_image && path.is_normal_path();
         is_from_base.then(|| self.base.recorded_hash(path))?
     }
 

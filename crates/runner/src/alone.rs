@@ -60,18 +60,19 @@ impl Original {
         }
     }
 
-    /// Returns a table with which the run never has to begin again, and the host of that `name` in it.
-    pub(crate) fn table_and_host(&self, name: &str) -> Result<(Vec<u8>, HostId)> {
+    /// Returns a table with which the run never has to begin again, the files that go with it, and the host of that `name`.
+    pub(crate) fn table_and_host(&self, name: &str) -> Result<(Vec<u8>, Source, HostId)> {
         check_processor()?;
         let Original { recipe, source, .. } = self;
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
-        let resolved = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved;
+        let Attempt { resolved, source, .. } =
+            Attempt::new(&recipe.scenario, recipe.seed, source.clone())?;
         let table = with_findings(resolved.world(), &self.manifest().settings);
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < self.manifest().hosts.len());
         let host =
             host.ok_or(tidelock_trace::Error::Unknown { kind: "host", name: name.into() })?;
-        Ok((table, host))
+        Ok((table, source, host))
     }
 
     /// Returns the cache for snapshots of this very run, if there is one, and their lineage.
@@ -92,6 +93,7 @@ pub struct Alone<'a> {
     pub original: &'a Original,
     pub host: HostId,
     table: Vec<u8>,
+    source: Source,
     options: Options,
     /// The host is run only up to this time, or to the end if it is [`Instant::NEVER`].
     until: Instant,
@@ -113,7 +115,7 @@ impl<'a> Alone<'a> {
         last: Instant,
         options: Options,
     ) -> Result<Self> {
-        let (table, host) = original.table_and_host(name)?;
+        let (table, source, host) = original.table_and_host(name)?;
         let end = original.manifest().ended_ns;
         let until = Some(last.min(end) + Span::from_nanos(1))
             .filter(|&until| until < end)
@@ -122,6 +124,7 @@ impl<'a> Alone<'a> {
             original,
             host,
             table,
+            source,
             options,
             until,
             arrivals: Mutex::default(),
@@ -252,7 +255,7 @@ impl<'a> Alone<'a> {
     }
 
     fn inputs(&self, calls: Calls) -> Result<Inputs> {
-        lock(&self.warm_state).inputs(self.original.source.clone(), calls)
+        lock(&self.warm_state).inputs(self.source.clone(), calls)
     }
 
     fn engine_options(&self) -> tidelock_engine::Options {

@@ -34,7 +34,7 @@ pub struct Attempt<'a> {
     pub(crate) scenario: &'a Scenario,
     pub(crate) resolved: Resolved,
     pub(crate) source: Source,
-    /// What was looked at to find the programs, and to read the catalogs.
+    /// What was looked at to prepare files, to find the programs, and to read the catalogs.
     looked_at: Listing,
     catalogs: catalog::Catalogs,
     echo: Option<&'a Echo<'a>>,
@@ -69,7 +69,12 @@ impl<'a> Attempt<'a> {
                 checks::checker::look_for(checker, scenario)?;
             }
         }
-        let mut looked_at = Listing::default();
+        let (mut source, mut looked_at, mut files) = (source, Listing::default(), None);
+        if let Some(preparation) = scenario.preparation(seed)? {
+            let (prepared, inputs) = crate::prepare::files_of(&preparation, &source)?;
+            (files, looked_at) = (Some(prepared.files.clone()), inputs);
+            source = source.with_prepared(prepared);
+        }
         let mut failure = None;
         let mut look = |path: &str| {
             files::look(&source, &mut looked_at, Path::new(path)).unwrap_or_else(|error| {
@@ -77,7 +82,10 @@ impl<'a> Attempt<'a> {
                 tidelock_scenario::Found::Nothing
             })
         };
-        let resolved = scenario.resolve(seed, &mut look);
+        let resolved = match files {
+            Some(files) => scenario.resolve_with(seed, files, &mut look),
+            None => scenario.resolve(seed, &mut look),
+        };
         if let Some(error) = failure {
             return Err(error.into());
         }
@@ -87,7 +95,7 @@ impl<'a> Attempt<'a> {
             scenario,
             resolved,
             source,
-            looked_at,
+            looked_at: looked_at.without_prepared(),
             catalogs,
             echo: None,
             follows_output: false,
@@ -308,7 +316,7 @@ impl Run<'_> {
         if let Some(since) = options.moments_since {
             moments::attach(&draft, world, since)?;
         }
-        let mut listing = simulator.inputs.listing();
+        let mut listing = simulator.inputs.listing().without_prepared();
         listing.merge(&attempt.looked_at)?;
         let settings = Settings {
             counted: metering::onsets_among(&draft.hosts),

@@ -62,7 +62,7 @@ pub(crate) fn publish(
         version: version().into(),
         verdict: Verdict { outcome: Outcome::Interrupted, ..Verdict::default() },
         settings: recipe::attach(scenario, draft)?,
-        inputs: serde_json::json!(inputs.listing()),
+        inputs: serde_json::json!(inputs.listing().without_prepared()),
         ..known
     })?)
 }

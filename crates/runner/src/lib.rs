@@ -33,6 +33,7 @@ mod packing;
 mod passages;
 mod payloads;
 mod plan;
+mod prepare;
 mod profile;
 mod readiness;
 mod recipe;
@@ -103,6 +104,8 @@ pub enum Error {
     Recipe(String),
     #[error("can't keep the host's packets in the cache: {0}")]
     Cache(std::io::Error),
+    #[error("can't take the files that `prepare` makes: {0}")]
+    Prepare(std::io::Error),
     #[error("can't complete {}: {cause}", path.display())]
     Completion { path: PathBuf, cause: std::io::Error },
     #[error("{0} didn't do what it did in the stored run")]

@@ -29,6 +29,7 @@ const LOOK_PERIOD: Span = Span::from_millis(50);
 pub struct Shell<'a> {
     original: &'a Original,
     table: Vec<u8>,
+    source: tidelock_inputs::Source,
     host: HostId,
     pub at: Instant,
     command: ProcessPlan,
@@ -73,7 +74,7 @@ impl<'a> Shell<'a> {
         at: Instant,
         command: ShellCommand,
     ) -> Result<Self> {
-        let (table, host) = original.table_and_host(name)?;
+        let (table, source, host) = original.table_and_host(name)?;
         let world = World::new(&table).expect("the builder wrote it");
         let end = original.manifest().ended_ns;
         if at > end {
@@ -97,7 +98,7 @@ impl<'a> Shell<'a> {
             let problem = "the command and its environment take over 63 KiB; pipe a script in";
             return Err(Error::BadShell(problem.into()));
         }
-        Ok(Self { original, table, host, at, command })
+        Ok(Self { original, table, source, host, at, command })
     }
 
     /// `watch` is told the virtual time now and then, and may interrupt.
@@ -122,7 +123,7 @@ impl<'a> Shell<'a> {
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<Attempted<ShellEnd>> {
         let (original, world) = (self.original, self.world());
-        let inputs = WarmState::default().inputs(original.source.clone(), Calls::Direct)?.lenient();
+        let inputs = WarmState::default().inputs(self.source.clone(), Calls::Direct)?.lenient();
         let options = tidelock_engine::Options {
             starts_early: false,
             keeps_payloads: false,

@@ -56,6 +56,7 @@ fn add(document: &Document, path: &Path, mut process: Value) -> Result<Value> {
     });
     Ok(json!({
         "general": general,
+        "prepare": document.prepare,
         "network": document.network,
         "dns": document.dns,
         "host_option_defaults": document.host_option_defaults,

@@ -154,7 +154,7 @@ impl View {
         look: &mut dyn FnMut(&str) -> Found,
     ) -> Result<Self> {
         let document = &scenario.document;
-        let mut files = Vec::new();
+        let mut files = Vec::from_iter(crate::prepare::planned_file(document));
         for (path, file) in written_for(scenario, host)? {
             let source = match (&file.bind, text_of(scenario, host, file)?, file.kind) {
                 (Some(bind), ..) => {

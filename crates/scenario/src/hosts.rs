@@ -43,6 +43,12 @@ pub struct HostInstance {
 }
 
 impl HostInstance {
+    /// Returns a host with no entry, no group and no address.
+    pub fn outsider(name: &str) -> Self {
+        let (name, address, draws) = (name.into(), Ipv4Addr::UNSPECIFIED, HostDraws::default());
+        Self { name, address, entry: 0, index: None, gateway: None, router: None, draws }
+    }
+
     /// The name of its group, or else its own.
     pub fn group(&self) -> &str {
         let digits = self.index.map_or(0, |index| index.checked_ilog10().unwrap_or(0) + 1);
@@ -69,6 +75,9 @@ pub struct Hosts {
     /// The seed of the hosts' [draws](Self::draw).
     pub seed: u64,
     pub map: Map,
+    /// Whether the scenario has a `prepare`, and the files of that once they are made.
+    pub prepares: bool,
+    pub prepared: Option<crate::prepare::PreparedFiles>,
 }
 
 impl Hosts {
@@ -89,6 +98,8 @@ impl Hosts {
             syntax,
             seed: 0,
             map: Map::default(),
+            prepares: !document.prepare.is_empty(),
+            prepared: None,
         };
         for (entry, (key, written)) in entries {
             check_entry(document, key, written)?;
@@ -108,15 +119,8 @@ impl Hosts {
         if u64::from(first) + u64::from(count.unwrap_or(1)) > MAX_HOSTS {
             return Err(key.mistake(format!("more than {MAX_HOSTS} hosts"), "lower the `count`"));
         }
-        let host = |name, index| HostInstance {
-            name,
-            address: Ipv4Addr::UNSPECIFIED,
-            entry,
-            index,
-            gateway: None,
-            router: None,
-            draws: HostDraws::default(),
-        };
+        let host =
+            |name: String, index| HostInstance { entry, index, ..HostInstance::outsider(&name) };
         self.claim(key, key, first..first + count.unwrap_or(1))?;
         let Some(count) = count else {
             self.all.push(host(key.value.clone(), None));

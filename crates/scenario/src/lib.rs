@@ -28,6 +28,7 @@ mod outlast;
 mod placeholders;
 mod places;
 mod population;
+mod prepare;
 pub mod reports;
 mod resolve;
 mod sharing;
@@ -68,6 +69,7 @@ pub use crate::placeholders::escape as escape_placeholders;
 pub use crate::places::{Found, Image, Mount, Places, SEARCH_PATH};
 pub use crate::population::HostDraws;
 use crate::population::map::Map;
+pub use crate::prepare::Preparation;
 pub use crate::resolve::Resolved;
 pub use crate::sharing::Start;
 pub use crate::variant::{DELAYS, DrawnFault, Struck, Variant, to_yaml};
@@ -240,6 +242,7 @@ impl Scenario {
             let network = Network::read(&document, &mut hosts, &filled, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;
+            prepare::validate(&document, &hosts)?;
             allowances::validate(&document)?;
             lifecycle::versions::validate(&document)?;
             if seed.is_none() {

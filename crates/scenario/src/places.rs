@@ -109,6 +109,8 @@ impl Places {
         let general = &document.general;
         let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
         let named = processes.map(|process| &process.path.value).chain(&general.include);
+        let named =
+            named.chain(document.prepare.iter().filter_map(|step| step.run.as_ref()?.0.first()));
         let versions = document.hosts.0.iter().flat_map(|(_, host)| host.versions());
         let named =
             named.chain(versions.clone().filter_map(|(_, version)| version.path.as_deref()));

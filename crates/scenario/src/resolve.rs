@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tidelock_protocol::home::Home;
+use tidelock_protocol::lower::PREPARED_IMAGE;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::lifecycle::{Lifecycle, Program, Version};
 use tidelock_protocol::world::{
@@ -391,7 +392,8 @@ impl<'a> Resolver<'a> {
             let search_path = key.2.clone().unwrap_or(SEARCH_PATH.join(":"));
             let look = &mut |path: &str| view.look(path, self.look);
             let found = self.scenario.places.find_program(&name, &search_path, look)?;
-            self.chosen.extend(view.lower_path(&found));
+            self.chosen
+                .extend(view.lower_path(&found).filter(|path| !path.starts_with(PREPARED_IMAGE)));
             self.programs.insert(key.clone(), found);
         }
         Ok(self.programs[&key].clone())

@@ -193,12 +193,16 @@ fn recorded_owner(kernel: &Kernel, path: &[u8]) -> Option<((u32, u32), u32)> {
         return None;
     };
     let names = String::from_utf8(read_input(kernel.platform, names)).ok()?;
+    let permissions = u32::from(mode) & !S_IFMT;
+    if names.is_empty() {
+        return Some(((kernel.plan.uid, kernel.plan.uid), permissions));
+    }
     let (user, group) = names.split_once(':')?;
     let numbers = user.parse().ok().zip(group.parse().ok()).or_else(|| {
         let uid = id_of(&users(kernel), user).unwrap_or(0);
         Some((uid, id_of(&groups(kernel), group).unwrap_or(0))).filter(|&ids| ids != (0, 0))
     })?;
-    Some((numbers, u32::from(mode) & !S_IFMT))
+    Some((numbers, permissions))
 }
 
 /// Packages keep a daemon's data under its account's name, which helps where no owners are known.

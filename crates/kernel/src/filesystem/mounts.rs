@@ -324,7 +324,11 @@ pub(super) fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<De
     let PlannedFile { source, mode, owner, .. } = kernel.plan.files[place].clone();
     let (dir, name) = &mount_point(kernel, root, place)?;
     let file = match &source {
-        FileSource::Bind(source) => bind(kernel, "", source, dir, name, Volume::Disk)?,
+        FileSource::Bind(source) => {
+            let (image, path) =
+                source.split_at(tidelock_protocol::lower::split_image(source.as_bytes()).0.len());
+            bind(kernel, image, path, dir, name, Volume::Disk)?
+        }
         FileSource::Text(text) => {
             let body = Content::body(Image::generated(text.as_bytes()));
             add(kernel, dir, name, S_IFREG | 0o644, dir.volume, body)

@@ -61,6 +61,11 @@ pub mod linker {
 /// Guests reach it only as the `/` of a host that has that image.
 pub const IMAGES: &str = "/.tidelock-images";
 
+/// Where guests find the files that the scenario's `prepare` has made.
+pub const PREPARED_FOLDER: &str = "/prepared";
+/// An image that has only that folder. An empty name for an owner in it stands for the host's user.
+pub const PREPARED_IMAGE: &str = "/.tidelock-images/prepared";
+
 /// This and `/NAME` is a file if the machine has a system account of that name. Its first line is
 /// `HOME:SHELL:GROUP,GROUP…`. Each other is `group NAME`, for a group that the account shares files
 /// with, or `directory MODE GROUP PATH`, for a directory of its own that a boot makes in `/run`.

@@ -49,6 +49,11 @@ impl Date {
         self.0.duration_round_up(TimeDelta::hours(1)).map_or(self, Self)
     }
 
+    /// Stays as it is if no run can start that early.
+    pub(crate) fn earlier_by(self, time: TimeDelta) -> Self {
+        Some(self.0 - time).filter(|earlier| YEARS.contains(&earlier.year())).map_or(self, Self)
+    }
+
     pub fn start(self) -> StartDate {
         let nanos = self.0.and_utc().timestamp_nanos_opt().expect("its year is in range");
         StartDate(Span::from_nanos(nanos as u64))

@@ -19,6 +19,7 @@ impl Document {
         let is_shadows = || {
             let mut hosts = self.hosts.0.iter().map(|(_, host)| host);
             self.has_all_hosts_on_graph()
+                && self.prepare.is_empty()
                 && (self.tunes_shadow() || !hosts.any(|host| self.is_laid_out_our_way(host)))
         };
         let inferred = || if is_shadows() { Defaults::Shadow } else { Defaults::Tidelock };

@@ -64,6 +64,9 @@ pub struct Document {
     #[schemars(with = "Option<BTreeMap<String, serde_json::Value>>")]
     pub parameters: parameters::Parameters,
     pub general: General,
+    /// Commands that make keys and the like, inside the simulation and before time zero.
+    #[schemars(with = "Option<Vec<crate::prepare::Step>>")]
+    pub prepare: Vec<Located<crate::prepare::Step>>,
     pub network: Option<Network>,
     /// Names besides those of hosts and groups.
     pub dns: Option<Dns>,

@@ -17,6 +17,7 @@ const MAX_EVENTS: usize = 20_000_000;
 const SECTIONS: &[&str] = &[
     "parameters",
     "general",
+    "prepare",
     "network",
     "dns",
     "host_option_defaults",
@@ -205,12 +206,14 @@ impl<'de> Visitor<'de> for Sections {
         let (mut hosts, mut faults, mut checks, mut experimental) = (None, None, None, None);
         let mut dns = None;
         let mut measures = None;
+        let mut prepare: Option<Vec<_>> = None;
         let mut chaos: Option<ChaosSection> = None;
         while let Some(key) = map.next_key::<String>()? {
             match key.as_str() {
                 "general" => general = map.next_value()?,
                 "network" => network = map.next_value()?,
                 "host_option_defaults" => host_option_defaults = map.next_value()?,
+                "prepare" => prepare = map.next_value()?,
                 "dns" => dns = map.next_value()?,
                 "hosts" => hosts = map.next_value()?,
                 "faults" => faults = map.next_value()?,
@@ -228,6 +231,7 @@ impl<'de> Visitor<'de> for Sections {
         Ok(Document {
             parameters: Parameters::default(),
             general: general.ok_or_else(|| A::Error::missing_field("general"))?,
+            prepare: prepare.unwrap_or_default(),
             network,
             dns,
             host_option_defaults,

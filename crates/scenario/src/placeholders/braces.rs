@@ -8,6 +8,9 @@ use super::arithmetic;
 
 const MAX_PLACEHOLDER_BYTES: usize = 4096;
 
+/// Until the files are made, these characters stand for the two ends of a `{file:PATH}`, so that it can be written out again.
+pub const UNREAD_FILE: [(char, &str); 2] = [('\u{fdec}', "{file:"), ('\u{fded}', "}")];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Syntax {
     /// Only a word in braces is a candidate.
@@ -112,7 +115,8 @@ fn escape_in(syntax: Syntax, text: &str) -> String {
     }
     let unmark =
         |text: String, (word, mark): (&str, char)| text.replace(mark, &format!("{{{word}}}"));
-    CURRENT_ADDRESSES.into_iter().fold(done + rest, unmark)
+    let text = CURRENT_ADDRESSES.into_iter().fold(done + rest, unmark);
+    UNREAD_FILE.into_iter().fold(text, |text, (mark, end)| text.replace(mark, end))
 }
 
 /// Whether `text` may have a placeholder whose value depends on other hosts.

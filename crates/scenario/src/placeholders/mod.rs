@@ -13,7 +13,7 @@ use std::ops::Range;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{CURRENT_ADDRESSES, IPV6_PREFIX};
 
-use self::braces::{Candidate, next_candidate, word_length};
+use self::braces::{Candidate, UNREAD_FILE, next_candidate, word_length};
 pub use self::braces::{Syntax, escape, may_refer_to_others, split_words};
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
@@ -161,6 +161,7 @@ impl<'a> Filler<'a> {
                     return Err(self.mistake(format!("`{name}` is a group"), help));
                 }
             },
+            ("file", Some(path)) if self.hosts.prepares => self.prepared(path)?,
             ("seed", None) if rest.is_empty() => self.hosts.seed.to_string(),
             ("version", None) if rest.is_empty() => {
                 self.host.draws.version.as_deref().unwrap_or(ORIGINAL).into()
@@ -207,6 +208,27 @@ impl<'a> Filler<'a> {
         }))
     }
 
+    /// Returns the text of a file that `prepare` has made, without its last line breaks.
+    fn prepared(&self, path: &str) -> Result<String> {
+        let path = self.deeper(self.host)?.fill(path)?;
+        let Some(files) = &self.hosts.prepared else {
+            return Ok(format!("{}{path}{}", UNREAD_FILE[0].0, UNREAD_FILE[1].0));
+        };
+        let name = path.trim_start_matches("/prepared/").trim_start_matches("./");
+        let Some(bytes) = files.get(name) else {
+            let help = suggest(name, files.keys().map(String::as_str));
+            return Err(self.mistake(format!("`prepare` has made no file `{name}`"), help));
+        };
+        let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
+        let no_text = || {
+            self.mistake(
+                format!("the prepared file `{name}` is no text"),
+                format!("give the program its path, /prepared/{name}"),
+            )
+        };
+        Ok(text.ok_or_else(no_text)?.trim_end_matches(['\n', '\r']).into())
+    }
+
     fn computed(&self, formula: &str) -> Result<String> {
         // `%{` begins no placeholder elsewhere, but here it is a remainder.
         let operands_filled = self.deeper(self.host)?.fill(&formula.replace("%{", "% {"))?;
@@ -230,6 +252,7 @@ impl<'a> Filler<'a> {
         let nearest = match word {
             "names" | "addresses" => format!("write `{{{word}:GROUP}}`"),
             "each" | "others" => format!("write `{{{word}:GROUP:SEPARATOR:TEXT}}`"),
+            "file" => "write `{file:PATH}` for a file that a step of `prepare` makes".into(),
             "pick" => "write `{pick:GROUP:COUNT:SEPARATOR:TEXT}`".into(),
             _ => suggest(word, KNOWN),
         };

@@ -43,7 +43,11 @@ impl Scenario {
         if seed == self.hosts.seed || !self.has_drawn_hosts() {
             return Ok(None);
         }
-        let (text, course) = (self.text.clone(), self.course.clone());
+        self.built_for(seed).map(Some)
+    }
+
+    pub(crate) fn built_for(&self, seed: u64) -> Result<Self, Error> {
+        let (seed, text, course) = (self.first_seed(seed), self.text.clone(), self.course.clone());
         Self::build_for(
             Some(seed),
             self.edition,
@@ -52,7 +56,6 @@ impl Scenario {
             course,
             reader_of(&self.side_files),
         )
-        .map(Some)
     }
 
     fn has_drawn_hosts(&self) -> bool {

@@ -218,6 +218,7 @@ impl<'a> Variant<'a> {
         exports::SCENARIO.to_owned()
             + &write::yaml(&json!({
                 "general": general,
+                "prepare": self.steps(),
                 "network": document.network,
                 "dns": self.dns(),
                 "host_option_defaults": self.without_paths(document.host_option_defaults.as_ref()),

@@ -51,6 +51,12 @@ impl Variant<'_> {
         entry["host_options"] = self.without_paths(written.host_options.as_ref());
     }
 
+    /// The files must stay the same, and so must the commands that are run for hosts that are left out.
+    pub(super) fn steps(&self) -> Value {
+        let spelt_out = self.has_lost_hosts().then(|| self.scenario.steps_spelt_out());
+        spelt_out.flatten().unwrap_or_else(|| json!(self.scenario.document.prepare))
+    }
+
     pub(super) fn dns(&self) -> Value {
         let Some(section) = &self.scenario.document.dns else { return Value::Null };
         if !self.has_lost_hosts() {

@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 /// These come first and in this order. The others follow by the alphabet.
 #[rustfmt::skip]
 const KEY_ORDER: &[&str] = &[
-    "general", "network", "dns", "host_option_defaults", "do", "at", "before_call", "woken_in",
+    "general", "prepare", "network", "dns", "host_option_defaults", "do", "at", "before_call", "woken_in",
     "after_call", "on_output", "nth", "delay", "for", "name", "hosts", "faults", "chaos", "measures", "measure",
     "stop_time", "date", "seed", "count", "image", "user", "ip_addr", "type", "path", "args", "must_print",
 ];
@@ -18,7 +18,7 @@ const EMPTY_BY_DEFAULT: &[&str] = &[
     "accounts", "after", "args", "behind", "branches", "checks", "environment", "experimental",
     "faults", "faults_after", "files", "host_option_defaults", "host_options", "include", "keep",
     "keep_times", "logs", "records", "stop_after", "without", "forwards", "headers", "probes",
-    "measures", "read_only", "writable",
+    "measures", "prepare", "read_only", "writable",
 ];
 
 pub fn yaml(document: &Value) -> String {

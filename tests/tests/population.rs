@@ -68,3 +68,28 @@ fn a_shrunk_population_keeps_the_host_that_drew_the_failure() {
     assert_eq!(left.len(), 1);
     assert_eq!(left, hosts(&bench, &format!("run --host {}", left[0]["host"].as_str().unwrap())));
 }
+
+#[test]
+fn a_host_without_ipv6_has_no_such_address_and_no_such_record() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 9s }
+hosts:
+  peer:
+    count: 8
+    ipv6: { true: 50%, false: 50% }
+    processes:
+      - path: sh
+        args: [-c, 'ip -6 -o addr show dev eth0 | wc -l; ip -6 -o addr show dev lo | wc -l']
+        runs: at_each_boot
+  asker: { processes: [{ path: sh, args: [-c, 'for peer in {each:peer: :{name}}; do getent ahosts $peer | grep -c STREAM; done'] }] }
+faults: [{ do: crash, at: 3s, for: 1s, hosts: peer }]";
+    bench.run(scenario, "run", "--seed 2").expect(0);
+    let (peers, answers) =
+        (hosts(&bench, "run --host peer*"), bench.output("run", "asker", "stdout"));
+    assert!([true, false].iter().all(|&has| peers.iter().any(|peer| peer["ipv6"] == has)));
+    for (peer, addresses) in peers.iter().zip(answers.lines()) {
+        let (own, expected) = if peer["ipv6"] == true { ("2\n1\n", "2") } else { ("0\n1\n", "1") };
+        assert_eq!(bench.output("run", peer["host"].as_str().unwrap(), "stdout"), own.repeat(2));
+        assert_eq!(addresses, expected);
+    }
+}

@@ -57,6 +57,12 @@ pub fn entries(document: &Document, hosts: &Hosts) -> Result<Vec<u8>> {
         }
         hostname(document, hosts, host)?.inspect(|name| add(name, own(id..id + 1)));
     }
+    let without_ipv6 = (0..).map(HostId).zip(&hosts.all).filter(|(_, host)| host.draws.lacks_ipv6);
+    for run in
+        Vec::from_iter(without_ipv6.map(|(id, _)| id.0)).chunk_by(|one, next| one + 1 == *next)
+    {
+        add(".", Data::WithoutIpv6 { first: run[0], end: run[0] + run.len() as u32 });
+    }
     for written in document.dns.iter().flat_map(|dns| &dns.forwards) {
         for forward in forwards(document, hosts, written)? {
             add(&written.from, Data::Forward(forward));

@@ -14,9 +14,9 @@ use tidelock_untrusted::Escaped;
 use crate::error::Result;
 use crate::{allocator, output};
 
-const HEADINGS: [&str; 12] = [
+const HEADINGS: [&str; 13] = [
     "host", "address", "region", "latency", "up", "down", "jitter", "loss", "NAT", "behind",
-    "version", "away",
+    "IPv6", "version", "away",
 ];
 
 struct Host<'a> {
@@ -70,6 +70,7 @@ impl Host<'_> {
             "own_nat": draws.own_nat.map(|kind| kind.to_string()),
             "behind": self.behind(),
             "version": draws.version,
+            "ipv6": !draws.lacks_ipv6,
             "absences": Vec::from_iter(draws.absences.iter().map(|absence| json!({
                 "from_ns": absence.from,
                 "until_ns": (absence.until < Instant::NEVER).then_some(absence.until),
@@ -97,6 +98,7 @@ impl Host<'_> {
             (loss.0 > 0).then(|| format!("{:.3}%", f64::from(loss.0) / 1e7)),
             draws.own_nat.map(|kind| kind.to_string()),
             self.behind().map(Into::into),
+            draws.lacks_ipv6.then(|| "none".into()),
             draws.version.clone(),
             Some(Vec::from_iter(draws.absences.iter().map(describe)).join(" ")),
         ]

@@ -218,7 +218,7 @@ impl<'a> Zone<'a> {
                     records.push((kind, rdata.to_vec()))
                 }
                 Data::AddressOf { host, is_ipv6 } => records.push(self.address_of(host, is_ipv6)),
-                Data::CanonicalName(_) | Data::Forward(_) => {}
+                Data::CanonicalName(_) | Data::Forward(_) | Data::WithoutIpv6 { .. } => {}
             }
         }
         if hosts.is_empty() && records.is_empty() {
@@ -232,6 +232,11 @@ impl<'a> Zone<'a> {
         hosts.truncate(MAX_ADDRESSES);
         records.extend(hosts.iter().map(|&host| self.address_of(host, false)));
         if self.world.zone().has_ipv6 {
+            for entry in self.world.zone().entries() {
+                if let Data::WithoutIpv6 { first, end } = entry.data {
+                    hosts.retain(|host| !(first..end).contains(&host.0));
+                }
+            }
             records.extend(hosts.iter().map(|&host| self.address_of(host, true)));
         }
         Some(records)

@@ -116,6 +116,7 @@ impl<'a> Node<'a> {
             resolver: Some(world.zone().resolver),
             secondaries: Vec::from_iter(plan.secondary_address),
             mtu: plan.mtu.unwrap_or(MTU as u32),
+            has_ipv6: !plan.lacks_ipv6,
             is_router: plan.nat.is_some(),
             ..Attachment::new(world.ipv4(host), world.ipv6(host))
         };

@@ -20,6 +20,8 @@ pub struct NetworkPlan {
     pub congestion_control: CongestionControl,
     /// Whether some names or addresses lead to pods by their states.
     pub follows_pods: bool,
+    /// Whether `eth0` has only IPv4.
+    pub lacks_ipv6: bool,
     /// The first of the world's last hosts, each of which is one direction of an edge that has a bandwidth.
     pub first_edge: Option<HostId>,
     /// Of the host's line, if that is less than usual.

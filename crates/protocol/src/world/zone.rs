@@ -51,6 +51,11 @@ pub enum Data<'a> {
         host: HostId,
         is_ipv6: bool,
     },
+    /// Under no name: the hosts with the ids `first..end` have no AAAA records.
+    WithoutIpv6 {
+        first: u32,
+        end: u32,
+    },
 }
 
 /// A pod, while its state is no lower than `least`.

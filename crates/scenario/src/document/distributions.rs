@@ -54,6 +54,27 @@ impl fmt::Display for Name {
 
 impl Alternative for Name {}
 
+#[derive(Clone, Copy, Debug)]
+pub struct Truth(pub bool);
+
+impl FromStr for Truth {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse()
+            .map(Self)
+            .map_err(|_| format!("`{text}` is no truth value; write `true` or `false`"))
+    }
+}
+
+impl fmt::Display for Truth {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Alternative for Truth {}
+
 /// A value, a list of equally likely ones, or a mapping that gives each its share: `{ a: 70%, b: 30% }`.
 #[derive(Clone, Debug)]
 pub struct Choice<T> {

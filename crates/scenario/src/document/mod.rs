@@ -36,7 +36,7 @@ use self::chaos::ChaosSection;
 pub use self::chaos::{Branch, Chaos, Preset};
 pub use self::date::Date;
 pub use self::defaults::Defaults;
-use self::distributions::{Choice, Name, Spread};
+use self::distributions::{Choice, Name, Spread, Truth};
 pub use self::dns::{Dns, Forward, Record, RecordKind, While};
 pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
@@ -378,6 +378,8 @@ with_settings! {
         mtu: Located<u32>,
         /// With `drop`, a stateful firewall lets in only the answers to what the host has sent.
         inbound: attachment::Inbound,
+        /// With `false`, the host has no IPv6 but on its loopback. It may be drawn by shares.
+        ipv6: Choice<Truth>,
         /// How many CPUs the host reports.
         cpus: Located<NonZeroU32>,
         // With `counted` every loop ends, and threads race anywhere: a racy `counter++` in C showed

@@ -234,7 +234,7 @@ impl Parameters {
 /// Numbers and truth values stay bare, since YAML would take them for text in quotes.
 fn plain_or_quoted(text: &str) -> String {
     let is_safe = |letter: char| letter.is_ascii_alphanumeric() || "_./%+-".contains(letter);
-    if text.chars().all(is_safe) && !matches!(text, "" | "-" | "null") && !text.starts_with('%') {
+    if text.chars().all(is_safe) && !matches!(text, "" | "-") && !text.starts_with('%') {
         return text.to_owned();
     }
     format!("'{}'", text.replace('\'', "''"))

@@ -53,6 +53,7 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
                 .as_ref()
                 .map_or(Ok(Vec::new()), |nat| forwarded_ports(hosts, id, nat))?,
             addresses_elsewhere: Vec::new(),
+            lacks_ipv6: host.draws.lacks_ipv6,
             nat: entry
                 .nat
                 .as_ref()

@@ -30,6 +30,7 @@ pub struct HostDraws {
     /// Where it is on the map: `REGION/SITE`, or just a region.
     pub place: Option<String>,
     pub version: Option<String>,
+    pub lacks_ipv6: bool,
     /// Both a host with an `own_nat` and its router have this.
     pub own_nat: Option<OwnNat>,
     /// Only [`Scenario::draws_of_hosts`] fills these in.
@@ -61,6 +62,10 @@ impl Scenario {
     fn has_drawn_hosts(&self) -> bool {
         let mut entries = self.document.hosts.0.iter().map(|(_, host)| host);
         !self.hosts.map.places.is_empty()
+            || self
+                .document
+                .all_settings()
+                .any(|given| given.ipv6.is_some_and(|has| has.only().is_none()))
             || entries.any(|host| {
                 let has_drawn_node =
                     host.network_node_id.as_ref().is_some_and(|nodes| nodes.only().is_none());
@@ -111,6 +116,9 @@ impl Hosts {
             host.draws = HostDraws {
                 node: given.map(|nodes| nodes.draw(&mut stream("node")).of(host.index)).or(site),
                 place: None,
+                lacks_ipv6: document
+                    .setting(written, |given| given.ipv6)
+                    .is_some_and(|has| !has.draw(&mut stream("IPv6")).0),
                 absences: Vec::new(),
                 version: written
                     .version

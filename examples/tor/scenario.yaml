@@ -1,7 +1,8 @@
 # A private Tor network. Its authorities make their keys and vote, and clients fetch a file through it.
-# `./resize` prints it at any size.
+parameters: { guards: 3, middles: 2, exits: 1, clients: 2, memory_budget: null }
 general:
   stop_time: 4 min
+  memory_budget: {memory_budget}
 host_option_defaults:
   latency: 5ms..50ms
   bandwidth: 100Mbit
@@ -12,22 +13,22 @@ hosts:
     processes:
       - { path: ./node.sh, args: authority, expected_final_state: running }
   guard:
-    count: 3
+    count: {guards}
     ip_addr: 11.1.0.1
     processes:
       - { path: ./node.sh, args: guard, start_time: 10s..15s, expected_final_state: running }
   middle:
-    count: 2
+    count: {middles}
     ip_addr: 11.2.0.1
     processes:
       - { path: ./node.sh, args: middle, start_time: 10s..15s, expected_final_state: running }
   exit:
-    count: 1
+    count: {exits}
     ip_addr: 11.3.0.1
     processes:
       - { path: ./node.sh, args: exit, start_time: 10s..15s, expected_final_state: running }
   client:
-    count: 2
+    count: {clients}
     bandwidth: 10Mbit..100Mbit
     processes:
       - { path: ./node.sh, args: client, start_time: 90s..140s, expected_final_state: running }

@@ -160,7 +160,6 @@ fn servers() -> Vec<Case> {
     }
     for (name, command) in [
         ("servers/etcd", "run ../../examples/etcd/scenario.yaml --workers 1 --out out"),
-        ("examples/tor", "run ../../examples/tor/scenario.yaml --workers 1 --out out"),
         (
             "examples/etcd-chaos",
             "sweep ../../examples/etcd/scenario.yaml --chaos --seeds 1..4 --store out",
@@ -168,7 +167,15 @@ fn servers() -> Vec<Case> {
     ] {
         cases.push(Case::new(name, "", command, Figure::Cpu).warm());
     }
+    let tor = "run scenario.yaml --workers 1 --out out";
+    cases.push(Case::new("examples/tor", &tor_without_parameters(), tor, Figure::Cpu).warm());
     cases
+}
+
+/// Older releases know no `parameters`.
+fn tor_without_parameters() -> String {
+    let resize = tidelock_tests::root().join("examples/tor/resize");
+    tidelock_tests::execute(std::process::Command::new(resize).args(["6", "2"])).expect(0).stdout
 }
 
 fn commands(size: &str, scenario: &str, seeds: usize) -> Vec<Case> {

@@ -40,3 +40,15 @@ fn an_unknown_parameter_is_bad_input() {
     bench.tidelock("doctor scenario.yaml --set status").expect(2).says("write NAME=VALUE");
     assert!(!bench.path("run").exists());
 }
+
+#[test]
+fn the_checkers_of_a_run_with_other_values_are_still_the_users_own() {
+    let bench = Bench::default();
+    let scenario =
+        SCENARIO.replace("; exit {status}", "") + "\nchecks: [{ run: [sh, -c, 'exit {status}'] }]";
+    bench.run(&scenario, "run", "--set status=1").expect(1);
+    bench.tidelock("shrink run --out small");
+    assert!(bench.path("small/manifest.json").exists());
+    bench.write("scenario.yaml", scenario + " # edited");
+    bench.tidelock("shrink run --out again").expect(2).says("--allow-checkers");
+}

@@ -96,7 +96,7 @@ pub fn note_made(manifest: &Manifest, scenario: &Path) {
 /// Whether the user made this very run here, from a scenario file that still says the same.
 pub fn was_made_by_user(manifest: &Manifest, recipe: &Recipe) -> bool {
     let text = read(MADE, manifest).and_then(|path| fs::read_to_string(path).ok());
-    text.is_some_and(|text| text == recipe.scenario.text())
+    text.is_some_and(|text| recipe.scenario.is_read_from(&text))
 }
 
 pub fn note_files_allowed(manifest: &Manifest) {

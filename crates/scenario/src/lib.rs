@@ -292,6 +292,15 @@ impl Scenario {
         &self.text
     }
 
+    /// Whether a file with this `text` gives this scenario, with some values for its parameters.
+    pub fn is_read_from(&self, text: &str) -> bool {
+        let settings = self
+            .parameters()
+            .map(|(name, value)| Setting { name: name.into(), value: value.into() });
+        parameters::with_settings(text, &Vec::from_iter(settings))
+            .is_ok_and(|text| text == self.text)
+    }
+
     /// Returns the name and the value of each parameter.
     pub fn parameters(&self) -> impl Iterator<Item = (&str, &str)> {
         self.document.parameters.values()

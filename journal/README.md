@@ -51,6 +51,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [A target, an effect and a trigger](fault-targets.md): faults of one pair, connection or file, slow disks, new addresses and limits on memory.
 - [What a hold does to senders](holds.md): losing nothing, and delaying only the target.
+- [A population with no script](population.md): parameters, drawn hosts, the map, churn, and keys that are made before the run.
 - [The world as one table](world.md): how every host knows every address, latency and network fault.
 - [Links that fill, and are shared](links.md): queues whose packets' times are fixed when they are queued.
 - [Interfaces and routes as data](routes.md): Linux's tables, tunnels, and random requests as the oracle.

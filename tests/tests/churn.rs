@@ -138,9 +138,31 @@ fn a_stop_syncs_the_disk_and_waits_no_longer_than_its_grace() {
 fn churn_excuses_only_what_it_has_left_no_time_for() {
     let bench = Bench::default();
     let never_ready = |churn| one_peer(churn, "").replace("prints: starts", "prints: never");
-    bench.run(&never_ready("online: 9s, offline: 4s"), "present", "").expect(0);
-    bench.run(&never_ready("online: 9s"), "gone", "").expect(0);
+    for (out, churn) in [("present", "online: 9s, offline: 4s"), ("gone", "online: 9s")] {
+        bench.run(&never_ready(churn), out, "").expect(1).says("the run shows nothing of it");
+        let one_gets_ready = edited(
+            &one_peer(churn, ""),
+            &[("count: 1", "count: 2"), ("echo starts", "[ {index} = 1 ] || echo starts")],
+        );
+        bench.run(&one_gets_ready, &format!("{out}-with-another"), "").expect(0);
+    }
     bench.run(&never_ready("online: 70s"), "slow", "").expect(1).says("was never ready");
     let rude = one_peer("online: 9s, offline: 4s, leave: stop", "").replace("; exit'", "; exit 7'");
     bench.run(&rude, "rude", "").expect(1).says("exited with 7");
+}
+
+#[test]
+fn a_new_identity_behind_its_own_router_has_a_new_public_address() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 29s }
+hosts:
+  peer:
+    own_nat: symmetric
+    processes: [{ path: busybox, args: 'wget -qO /dev/null web:8080/scenario.yaml', start_time: 1s }]
+  web: { processes: [{ path: busybox, args: 'httpd -f -v -p 0.0.0.0:8080 -h /scenario', expected_final_state: running }] }
+faults: [{ do: churn, hosts: peer, online: 5s, offline: 5s, leave: stop, new_identity: 100% }]";
+    bench.run(scenario, "run", "").expect(0);
+    let requests = bench.output("run", "web", "stderr");
+    let clients = requests.lines().filter_map(|line| line.split(':').next());
+    assert_eq!(Vec::from_iter(clients), ["12.0.0.1", "12.0.0.41", "12.0.0.81"]);
 }

@@ -59,6 +59,16 @@ fn hosts_behave_as_trace_hosts_says_that_they_were_drawn() {
 }
 
 #[test]
+fn routers_forward_although_a_process_may_give_orders() {
+    let bench = Bench::default();
+    let scenario =
+        SCENARIO.replace("count: 24", "count: 4").replace("start_time: 1s", "may_order: true");
+    bench
+        .run(&scenario.replace("none: 50%, symmetric: 50%", "symmetric: 100%"), "run", "")
+        .expect(0);
+}
+
+#[test]
 fn a_shrunk_population_keeps_the_host_that_drew_the_failure() {
     let bench = Bench::default();
     let scenario = SCENARIO.replace("echo $V {region};", "[ $V{region} != nextasia ] || exit 9;");

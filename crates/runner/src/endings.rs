@@ -1,7 +1,7 @@
 //! Whether a host's services did in time what the scenario expects: started, got ready, got ready again
 //! and ended. What a fault did to them is read from the trace, where their supervisor has said so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::record::{Hold, State, Status};
@@ -110,6 +110,40 @@ pub fn judge(
         }));
     }
     findings
+}
+
+/// Churn excuses a start that it has cut short. But if no start of a program, on any host, has ever got ready or
+/// finished, the run shows nothing of that program.
+pub fn never_seen_to_work(
+    world: World<'_>,
+    hosts: &[HostSummary],
+    run_end: &RunEnd,
+) -> Vec<Failure> {
+    if hosts.iter().all(|host| host.absences.is_empty()) {
+        return Vec::new();
+    }
+    let (mut working, mut excused) = (BTreeSet::new(), BTreeMap::new());
+    for (host, summary) in world.hosts().zip(hosts) {
+        let plan = world.plan(host);
+        for (place, planned) in (0..).zip(&plan.processes) {
+            let (service, subject) =
+                (Service::of(summary, place), Subject { host: &plan.name, planned });
+            if service.first_ready().is_some() {
+                working.insert((subject.name(), place));
+            } else if is_hurried(planned, &service, run_end) {
+                excused.entry((subject.name(), place)).or_insert(planned.path.clone());
+            }
+        }
+    }
+    excused.retain(|program, _| !working.contains(program));
+    let cut_short =
+        |name: &str| format!("churn cut every start of {name} short before it was ready or done");
+    let failure = |((name, _), path): ((String, u32), String)| {
+        let text =
+            format!("{}, so the run shows nothing of it; make `online` longer", cut_short(&path));
+        Failure { undecided: true, ..Failure::new(None, None, text, cut_short(&name)) }
+    };
+    excused.into_iter().map(failure).collect()
 }
 
 /// The service that a failure is about.

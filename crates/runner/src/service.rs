@@ -114,7 +114,7 @@ impl<'a> Service<'a> {
         lost
     }
 
-    fn first_ready(&self) -> Option<Instant> {
+    pub fn first_ready(&self) -> Option<Instant> {
         self.states.iter().find(|&&(_, state)| is_ready(state)).map(|&(at, _)| at)
     }
 

@@ -59,6 +59,7 @@ pub fn judge(
                 .push(of_the_run("it was cut short by a failure that no check confirms"));
         }
     } else {
+        verdict.failures.extend(endings::never_seen_to_work(world, hosts, &run_end));
         verdict.failures.extend(faults_that_could_not_strike(evidence.scenario, world, hosts));
         if let Some(fork) = evidence.scenario.fork() {
             verdict.sometimes.insert(checks::FORK_CLAIM.into(), fork.at() < run_end.at);

@@ -30,15 +30,7 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
         plan.faults.retain(|timed| timed.at < at && !are_faults_unknown);
         cut_triggers(&mut plan.triggered, at);
         cut_rules(&mut plan.chaos.rules, at);
-        // A host knows only when it will next leave.
-        let begun = plan.absences.partition_point(|absence| absence.from < at);
-        bytes.extend(
-            plan.absences
-                .drain(begun..)
-                .next()
-                .map_or(0, |next| next.from.as_nanos())
-                .to_le_bytes(),
-        );
+        plan.absences.retain(|absence| absence.from < at);
         plan.reseeds.retain(|reseed| reseed.at < at);
         plan.sound_disk_from.take_if(|from| *from >= at);
         plan.calm_from.take_if(|from| *from >= at);

@@ -96,8 +96,7 @@ pub fn on_exit(kernel: &mut Kernel) {
 fn leave(kernel: &mut Kernel, absence: Absence) {
     kernel.record_event(Event::Leaves { crashes: absence.leaving == Leaving::Crash });
     let Leaving::Stop { signal, grace } = absence.leaving else { return halt(kernel, absence) };
-    let half_absence = Span::from_nanos((absence.until - absence.from).as_nanos() / 2);
-    state(kernel).stage = Stage::Stopping { halts_at: kernel.now + grace.min(half_absence) };
+    state(kernel).stage = Stage::Stopping { halts_at: absence.halts_by() };
     for place in kernel.supervisor.places() {
         let own = service::view(kernel, place).0;
         if own.is_up() && !own.is_shut_down {

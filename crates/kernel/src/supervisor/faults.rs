@@ -165,7 +165,7 @@ pub fn schedule_anew(kernel: &mut Kernel, unplanned: VecDeque<(Instant, Strike)>
 
 pub fn next_event(kernel: &Kernel) -> Instant {
     let Faults { coming, in_force, .. } = &kernel.supervisor.faults;
-    let ends = in_force.iter().map(|&(_, until)| until);
+    let ends = in_force.iter().map(|&(_, until)| until).chain([super::churn::next_event(kernel)]);
     ends.fold(coming.front().map_or(Instant::NEVER, |&(at, _)| at), Instant::min)
 }
 

@@ -253,10 +253,7 @@ fn reconcile(kernel: &mut Kernel) {
     }
     orders::reconcile(kernel);
     scrapes::reconcile(kernel);
-    wake_at(
-        kernel,
-        next_event(kernel).min(churn::next_event(kernel)).min(scrapes::next_event(kernel)),
-    );
+    wake_at(kernel, next_event(kernel).min(scrapes::next_event(kernel)));
 }
 
 fn next_event(kernel: &Kernel) -> Instant {

@@ -55,6 +55,14 @@ pub struct Absence {
     pub renews_identity: bool,
 }
 
+impl Absence {
+    /// The latest time at which the host's power goes off. It is off for at least half the absence.
+    pub fn halts_by(self) -> Instant {
+        let Leaving::Stop { grace, .. } = self.leaving else { return self.from };
+        self.from + grace.min(Span::from_nanos((self.until - self.from).as_nanos() / 2))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Leaving {
     /// Its power is cut.

@@ -67,7 +67,6 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
             return Err(churn.mistake(format!("`{stray}` doesn't go with churn"), help));
         }
         let candidates = candidates(document, hosts, churn)?;
-        let is_nat = |host: &HostId| hosts.all[host.index()].written(document).nat.is_some();
         let may_stop =
             churn.leave.iter().flat_map(|ways| ways.alternatives()).any(|&way| way == Leave::Stop);
         let pick = churn.pick.map(|pick| pick.among(candidates.len()).high.0 as usize);
@@ -81,8 +80,6 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
                 "with no `offline`, no host comes back with a new identity",
                 "add `offline`, or remove `new_identity`",
             )
-        } else if churn.new_identity.is_some() && candidates.iter().any(is_nat) {
-            ("a NAT can't take a new identity", "leave it out of `hosts`")
         } else if (churn.signal.is_some() || churn.grace.is_some()) && !may_stop {
             ("`signal` and `grace` are for hosts that stop", "add `leave: stop`")
         } else if churn.signal.is_some_and(|signal| !signal.asks_to_end()) {
@@ -139,13 +136,12 @@ impl Scenario {
         Ok(entries)
     }
 
-    /// Returns the hosts that may come back with a new identity.
+    /// Returns the hosts that may come back with a new identity, and their own routers.
     pub(crate) fn renewing_hosts(&self, seed: u64) -> Result<BTreeSet<HostId>> {
         let entries = self.churning_hosts(seed)?.into_iter();
-        Ok(entries
-            .filter(|(churn, _)| churn.new_identity.is_some())
-            .flat_map(|(_, hosts)| hosts)
-            .collect())
+        let hosts =
+            entries.filter(|(churn, _)| churn.new_identity.is_some()).flat_map(|(_, hosts)| hosts);
+        Ok(hosts.flat_map(|host| [host, self.hosts.outside_of(host)]).collect())
     }
 
     /// Returns each host's absences, in order of time. The scenario's hosts must be those of `seed`.
@@ -160,8 +156,20 @@ impl Scenario {
                 all[id.index()] = absences_of(churn, self.stop_time(), stream)?;
             }
         }
+        for host in (0..all.len() as u32).map(HostId) {
+            let router = self.hosts.outside_of(host);
+            if all[router.index()].is_empty() {
+                all[router.index()] = all[host.index()].iter().filter_map(of_router).collect();
+            }
+        }
         Ok(all)
     }
+}
+
+/// A new identity has a new public address, so the host's router is replaced too. The host has halted by then.
+fn of_router(absence: &Absence) -> Option<Absence> {
+    let from = absence.halts_by() + Span::from_nanos(1);
+    absence.renews_identity.then_some(Absence { from, leaving: Leaving::Crash, ..*absence })
 }
 
 /// `stream` gives the random stream for something that is decided at some time.

@@ -101,10 +101,6 @@ fn a_mistake_in_churn_is_named() {
         ("online: 1s, leave: quit", "`quit` is no way to leave"),
         ("online: 1s, grace: 1s", "add `leave: stop`"),
         ("online: 1s, new_identity: 5%", "no host comes back"),
-        (
-            "online: 1s, offline: 1s, new_identity: 5%, hosts: router",
-            "a NAT can't take a new identity",
-        ),
         ("online: 1s, pick: 4", "aren't that many hosts"),
         ("online: 1s, hosts: pear", "did you mean `peer`?"),
         ("online: 0, offline: 0", "more than 10000 times"),

@@ -12,6 +12,7 @@ mod memory;
 mod networks;
 mod plot;
 mod processes;
+mod routes;
 mod rows;
 mod samples;
 mod scenarios;

@@ -129,6 +129,7 @@ pub const ROWS: &[Row] = rows! {
         "shrink-worst" "the same, the dearest" "runs",
         "shrink-faults" "the same, the most that were left" "faults",
     }
+    "edge" super::routes::edge { "edge" "eight transfers across a shared bottleneck: CPU" "x without one", }
     "exits" super::networks::exits { "exits" "a fork and an exit beside 5,000 hosts: CPU" "x alone" AtMost(1.3), }
     "peers" super::networks::peers {
         "go-peers" "300 peers in Go: CPU" "s",

@@ -74,6 +74,7 @@ impl Routing {
         };
         let mut routing = Self {
             latest: Cell::new(None),
+            exceptions: None,
             primary: PerFamily::both(None),
             next_expiry: Instant::NEVER,
             attachment,

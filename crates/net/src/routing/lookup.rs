@@ -9,6 +9,9 @@ use super::{
 };
 use crate::{Error, Family};
 
+/// IPv4 networks, each with its mask.
+pub(super) type Exceptions = [[u32; 2]; 5];
+
 /// Where a packet leaves the IP layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -163,10 +166,51 @@ impl Routing {
 
     #[inline]
     pub fn way(&self, query: Query) -> Result<Way, Error> {
+        let is_excepted =
+            |to: u32, all: &Exceptions| all.iter().any(|&[network, mask]| to & mask == network);
+        // All ordinary destinations share a key, which names an interface that can't exist.
+        let key = match (query.destination, &self.exceptions) {
+            (IpAddr::V4(to), Some(all))
+                if query.interface == 0 && !to.is_unspecified() && !is_excepted(to.to_bits(), all) =>
+            {
+                Query { destination: Ipv4Addr::UNSPECIFIED.into(), interface: u32::MAX, ..query }
+            }
+            _ => query,
+        };
         match self.latest.get() {
-            Some((asked, way)) if asked == query => Ok(way),
-            _ => self.find_way(query).inspect(|&way| self.latest.set(Some((query, way)))),
+            Some((asked, way)) if asked == key => Ok(way),
+            _ => self.find_way(query).inspect(|&way| self.latest.set(Some((key, way)))),
         }
+    }
+
+    /// Returns the few networks outside which all IPv4 destinations have one and the same way, if there are such. So a
+    /// host that sends to many peers looks up only the first.
+    pub(super) fn find_exceptions(&self) -> Option<Exceptions> {
+        let mut defaults = self.routes.iter().filter(|route| route.is_default());
+        let is_plain = |route: &Route| {
+            route.to.address.is_ipv6() || route.hop.gateway.is_some() && route.more_hops.is_empty()
+        };
+        if self.rules.is_some() || !self.path_mtus.is_empty() || !defaults.all(is_plain) {
+            return None;
+        }
+        let as_bits =
+            |to: Prefix| [to.address, to.netmask()].map(|it| (leading_bits(it) >> 96) as u32);
+        let groups = as_bits(Prefix::around(Ipv4Addr::BROADCAST.into(), 3));
+        let (mut all, mut count): (Exceptions, _) = ([groups; _], 1);
+        let narrow = self
+            .routes
+            .iter()
+            .map(|route| route.to)
+            .filter(|to| to.address.is_ipv4() && to.bits > 0);
+        for new @ [network, mask] in
+            narrow.chain(self.attachment.resolver.map(|it| Prefix::host(it.into()))).map(as_bits)
+        {
+            if !all.iter().any(|&[old, old_mask]| old_mask <= mask && network & old_mask == old) {
+                *all.get_mut(count)? = new;
+                count += 1;
+            }
+        }
+        Some(all)
     }
 
     fn find_way(&self, mut query: Query) -> Result<Way, Error> {

@@ -67,6 +67,8 @@ pub struct Change {
 pub struct Routing {
     /// The last answer of [`Self::way`].
     latest: Cell<Option<(Query, Way)>>,
+    /// See [`Self::find_exceptions`].
+    exceptions: Option<lookup::Exceptions>,
     /// The attachment's addresses, while the host has them.
     primary: PerFamily<Option<IpAddr>>,
     /// When an address or a path's MTU next runs out, or the link comes back.
@@ -111,6 +113,7 @@ impl Routing {
     /// Renews all that is derived from the tables. Every change must be followed by it.
     pub(crate) fn settle(&mut self) {
         self.latest.set(None);
+        self.exceptions = self.find_exceptions();
         let Attachment { v4, v6, .. } = self.attachment;
         let own = |address| Some(address).filter(|&address| self.owner_of(address).is_some());
         self.primary = PerFamily { v4: own(v4.into()), v6: own(v6.into()) };

@@ -230,7 +230,42 @@ fn streams_and_pings_pass_two_nats_in_a_row() {
     }
 }
 
+const SOAP: &str = "POST /control HTTP/1.1\r\nContent-Length: 150\r\nSOAPAction: \"urn#AddPortMapping\"\r\n\r\n\
+    <NewExternalPort>80</NewExternalPort><NewProtocol>TCP</NewProtocol><NewInternalPort>80</NewInternalPort>\
+    <NewInternalClient>11.0.0.3</NewInternalClient><NewLeaseDuration>4294967295</NewLeaseDuration>";
+const SEARCH: &str = "M-SEARCH * HTTP/1.1\r\nST: ssdp:all\r\n\r\n";
+
 proptest! {
+    #[test]
+    fn no_request_for_a_port_makes_a_nat_panic(
+        datagrams in prop::collection::vec(prop::collection::vec(prop_oneof![0..3_u8, any::<u8>()], 0..16), 0..6),
+        changes in prop::collection::vec((0..SOAP.len(), any::<u8>()), 0..4),
+    ) {
+        let network = &mut behind(NatPlan { has_nat_pmp: true, has_upnp: true, ..CONE });
+        let (client, now) = (Udp::on(network, INSIDE[0], 5000), network.now);
+        let stack = network.stack(client.0);
+        let gateway = stack.routing().attachment().gateway;
+        let damaged = |text: &str| {
+            let mut bytes = Vec::from(text);
+            for &(at, byte) in &changes {
+                bytes[at % text.len()] = byte;
+            }
+            bytes
+        };
+        for request in datagrams.iter().map(Vec::as_slice).chain([&[0, 0][..]]) {
+            stack.write_datagram(now, client.1, request, to((gateway, 5351).into())).unwrap();
+        }
+        stack.write_datagram(now, client.1, &damaged(SEARCH), to(([239, 255, 255, 250], 1900).into())).unwrap();
+        let stream = stack.open(Family::V4, Protocol::Tcp);
+        _ = stack.connect(now, stream, (gateway, 5000).into());
+        network.run_for(SECOND);
+        let (now, request) = (network.now, damaged(SOAP));
+        let sent = network.stack(client.0).send(now, stream, request.len(), Default::default(), tidelock_net::fill_from(&request));
+        prop_assert_eq!(sent, Ok(request.len()));
+        network.run_for(SECOND);
+        prop_assert!(network.stack(client.0).read_datagram(client.1).is_ok(), "no answer has come");
+    }
+
     /// A raw socket can send any ICMP message, so an error may quote anything.
     #[test]
     fn no_error_makes_a_nat_panic(

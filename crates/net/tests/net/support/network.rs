@@ -78,7 +78,7 @@ impl Network {
 
     pub fn with_plans(seed: u64, hosts: &[(Conditions, NetworkPlan)]) -> Self {
         let timelines = Vec::from_iter(hosts.iter().map(|host| std::slice::from_ref(&host.0)));
-        Self::build(seed, &timelines, &Vec::from_iter(hosts.iter().map(|host| host.1)))
+        Self::build(seed, &timelines, &Vec::from_iter(hosts.iter().map(|host| host.1.clone())))
     }
 
     fn build(seed: u64, timelines: &[&[Conditions]], plans: &[NetworkPlan]) -> Self {
@@ -86,7 +86,7 @@ impl Network {
         for (index, timeline) in (0..).zip(timelines) {
             let plan = HostPlan {
                 name: format!("host{index}"),
-                network: plans[usize::from(index)],
+                network: plans[usize::from(index)].clone(),
                 ..HostPlan::default()
             };
             builder.add_host(HostEntry {

@@ -17,6 +17,9 @@ addresses, a packet's way was one of three constants, and netlink and `/proc` ea
 | checksums | always; only where a program sees them | only at a tunnel, so no other packet pays |
 | addresses that programs add | ARP packets; a notice to the LAN | the notice. ARP would add packets to every run, and change every digest |
 
+A host that sends to 600 peers in turn missed that remembered answer every time. So all destinations outside a few networks now share one answer. In the quick build, `perf` then gave the tables
+786 samples, 4% of the run, against 1,309 with the short cut turned off by three more routes. The rest is for peers in the host's own /24, each of which is its own neighbour.
+
 ## The oracle
 
 `tests/programs/routes/random_netlink.py` makes 43 random requests for each seed, and notes each error, each announcement and the tables. The code was written from
@@ -44,12 +47,18 @@ A sender fixes its packet's time of arrival, so no queue can lie between two hos
 Eight transfers of 50 Mbit/s cost 15.2, 13.2 and 13.0 core-s across an edge of 1 Gbit/s, and 12.5, 10.6 and 11.9 without a bandwidth, in turn: twice the hops, and 11% more wake-ups.
 That was the quick build, on a machine with a load of 200.
 
+`bench/tcp/compare.py` also puts its 20 Mbit/s bottleneck at an edge. In all eight rows the rates are within 0.1 Mbit/s of those at a host's own link, and so as near to Linux's as
+[those](evidence.md) are. Two flows with round trips of 20 and 200 ms get 15.4 and 3.7 Mbit/s with Reno, and 15.4 and 4.1 with CUBIC. Linux gave 15.7 and 3.5, and 15.0 and 4.5. With a load of 200 on the
+machine, Linux gave 16.1 and 3.1, and 13.5 and 6.0, and only half its usual rate with a queue of 20 packets.
+
 A wrong guess: the first test expected a TCP flow to fill the edge's other direction. It got 2.7 of 4 Mbit/s, since its acknowledgments wait in the full queue, which is first in, first out.
 
 ## Roaming
 
 The world already led all of a host's spare addresses to it, and a notice told the others of a move. That notice now names the new NAT too, and what a host has heard overrides the
 world's table. The other way was a timeline of NATs in the world, as for links, but then neither an order nor chaos could have moved a host.
+
+Chaos draws `new_address` only with `also: [roaming]`, since most systems are told their peers' addresses once. It draws no `move`: which NAT a host may stand behind is the scenario's to say.
 
 ## What real programs needed
 

@@ -158,7 +158,7 @@ fn a_clean_hunt_says_what_it_did_not_try() {
     said.says("not tried:\n  failures of sink (`may_fail`)")
         .says("more than 2 of the 5 hosts of h failing at once (`at_most`)")
         .says("an outage of more than 1s (`longest_outage`)")
-        .says("the presets damage, memory, wipes (`also`)")
+        .says("the presets damage, memory, roaming, wipes (`also`)")
         .says("clock_jump (`without`)")
         .says("io_error, ")
         .says("(allowed, but struck in no run)");

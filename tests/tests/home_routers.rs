@@ -1,6 +1,7 @@
 //! What stands between a peer and the network: a NAT's forwarded ports, a firewall, a line's MTU, and moves among them.
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 
 use tidelock_tests::Bench;
 
@@ -201,6 +202,30 @@ hosts:
     let written = bench.tidelock("trace scenario run").expect(0).stdout;
     bench.run(&written, "again", "").expect(0);
     assert_eq!(bench.digest("again"), bench.digest("run"));
+}
+
+#[test]
+fn chaos_gives_hosts_and_nats_new_addresses_if_it_is_told_to() {
+    let beacon = |role| format!("[{{ path: python3, args: [-c, {BEACON:?}, {role}] }}]");
+    for (roamer, behind) in [("phone", ""), ("router", "behind: router,")] {
+        let bench = run(&format!(
+            "
+chaos: {{ may_fail: {roamer}, failures: [roaming], between: 2s..15s, longest_delay: 1ms }}
+hosts:
+  router: {{ nat: full_cone }}
+  server: {{ ip_addr: 12.0.0.9, processes: {} }}
+  phone: {{ {behind} processes: {} }}",
+            beacon("server"),
+            beacon("phone"),
+        ));
+        let printed = bench.output("run", "phone", "stdout");
+        let answers = printed.lines().filter_map(|line| line.split_once(' '));
+        let seen = BTreeSet::from_iter(answers.filter_map(|it| it.1.parse::<Ipv4Addr>().ok()));
+        assert!(seen.len() > 1, "{printed}");
+        let written = bench.tidelock("trace scenario run").expect(0).says("new_address").stdout;
+        bench.run(&written, "again", "").expect(0);
+        assert_eq!(bench.digest("again"), bench.digest("run"));
+    }
 }
 
 #[test]

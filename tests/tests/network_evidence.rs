@@ -27,7 +27,7 @@ fn spellings(kind: FaultKind) -> &'static [&'static str] {
         Repair | DropCache | Sync | Heal | Quiet => &[],
         // A ring needs four hosts, and is made of firewalls.
         Ring | Survey | ReadOnlyDisk | Evict | SkewChoices => &[],
-        Churn => &[],
+        Churn | NewAddress | Move => &[],
     }
 }
 

@@ -91,7 +91,9 @@ pub fn resolve(
     let roster = document.has_orders().then(|| orders::roster(document));
     let file_patterns = faults::file_patterns(document);
     let mut absences = scenario.absences(seed)?;
-    let mut spares = faults::spare_addresses(document, hosts, scenario.renewing_hosts(seed)?)?;
+    let mut movers = scenario.renewing_hosts(seed)?;
+    movers.extend(crate::chaos::roaming_hosts(scenario)?);
+    let mut spares = faults::spare_addresses(document, hosts, movers)?;
     let mut elsewhere = faults::addresses_elsewhere(document, hosts, &spares);
     for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
         let HostEvents { timed, triggered, watches, foreign, rollouts, .. } = events;

@@ -364,8 +364,13 @@ fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike>
             fault.disk_fault().is_some() && active.rule.faults.contains(&HostFault::Repair);
         let lasts =
             if is_repaired { Span::from_micros(lasts.as_micros().div_ceil(2)) } else { lasts };
-        let is_instant =
-            matches!(fault, HostFault::Reset { .. } | HostFault::Damage { .. } | HostFault::Evict);
+        let is_instant = matches!(
+            fault,
+            HostFault::Reset { .. }
+                | HostFault::Damage { .. }
+                | HostFault::Evict
+                | HostFault::Roam { .. }
+        );
         let has_end = !is_instant && active.rule.over_by < Instant::NEVER;
         Strike { cue, fault, lasts: has_end.then_some(lasts) }
     };

@@ -171,7 +171,9 @@ impl Routing {
         // All ordinary destinations share a key, which names an interface that can't exist.
         let key = match (query.destination, &self.exceptions) {
             (IpAddr::V4(to), Some(all))
-                if query.interface == 0 && !to.is_unspecified() && !is_excepted(to.to_bits(), all) =>
+                if query.interface == 0
+                    && !to.is_unspecified()
+                    && !is_excepted(to.to_bits(), all) =>
             {
                 Query { destination: Ipv4Addr::UNSPECIFIED.into(), interface: u32::MAX, ..query }
             }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::chaos::Aim;
+use tidelock_protocol::world::network::Place;
 use tidelock_protocol::world::strike::{Direction, Files, Flows, Peers};
 use tidelock_protocol::world::{Chance, Damage, DiskFault, HostFault, Impairment};
 use tidelock_protocol::{HostId, Span};
@@ -48,6 +49,7 @@ pub(super) enum Kind {
     ReadOnlyDisk,
     FlakyDisk,
     SlowReads,
+    NewAddress,
 }
 
 pub(super) struct Traits {
@@ -75,7 +77,7 @@ pub(super) enum Weight {
 }
 
 #[rustfmt::skip]
-pub(super) const KINDS: [Traits; 21] = {
+pub(super) const KINDS: [Traits; 22] = {
     use FaultKind as F;
     use Weight::*;
     const fn row(kind: Kind, preset: Preset, written_as: &'static [F], weight: Weight, weight_as_second: u64, weight_as_long: u64, weight_in_start: u64) -> Traits {
@@ -103,6 +105,7 @@ pub(super) const KINDS: [Traits; 21] = {
         row(Kind::ReadOnlyDisk, Preset::Disks,    &[F::ReadOnlyDisk],                        InFewSeeds(1),   0, 0, 1),
         row(Kind::FlakyDisk,    Preset::Disks,    &[F::IoError, F::FailedSync],              InFewSeeds(2),   0, 0, 1),
         row(Kind::SlowReads,    Preset::Disks,    &[F::SlowDisk, F::HungDisk],               InFewSeeds(1),   1, 0, 1),
+        row(Kind::NewAddress,   Preset::Roaming,  &[F::NewAddress],                          InEverySeed(4),  2, 0, 1),
     ]
 };
 
@@ -291,6 +294,7 @@ impl Kind {
                 faults
             }
             Self::Wipe => vec![HostFault::Wipe { files: fragile_files }],
+            Self::NewAddress => vec![HostFault::Roam { to: Place::Same, gap: Span::ZERO }],
             Self::OutOfMemory => vec![HostFault::OomKill { process }],
         }
     }

@@ -196,6 +196,14 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
     }
 }
 
+/// The hosts to which chaos may give other addresses.
+pub fn roaming_hosts(scenario: &Scenario) -> Result<Vec<HostId>> {
+    let chaos = scenario.document.chaos.as_ref();
+    let chaos = chaos.filter(|chaos| Bounds::new(scenario, chaos).permits(Kind::NewAddress));
+    let names = chaos.and_then(|chaos| chaos.may_fail.as_ref()).filter(|names| !names.0.is_empty());
+    names.map_or(Ok(Vec::new()), |names| scenario.hosts.select(Some(names)))
+}
+
 pub fn longest_delay(document: &Document) -> Span {
     let written = document.chaos.as_ref().and_then(|chaos| chaos.longest_delay);
     written.map_or(DEFAULT_LONGEST_DELAY, Time::span)
@@ -278,13 +286,14 @@ pub fn plans(scenario: &Scenario, seed: u64) -> Result<Vec<ChaosPlan>> {
 }
 
 /// A NAT has no process or disk to fail, and no call or line to aim at. So its failures come at random
-/// times, and each is a partition or a reboot. Returns whether the rule is of any use to a NAT.
+/// times, and each is a partition, a new address or a reboot. Returns whether the rule is of any use to a NAT.
 fn fit_to_nat(rule: &mut Rule, may_reboot: bool) -> bool {
     let is_kept = rule.harm == Harm::Failure && !matches!(rule.aim, Aim::Recovery | Aim::Step(_));
     if rule.aim != Aim::Once {
         rule.aim = Aim::Time;
     }
-    if !rule.faults.iter().all(|fault| matches!(fault, HostFault::Firewall { .. })) {
+    let fits = |fault| matches!(fault, &(HostFault::Firewall { .. } | HostFault::Roam { .. }));
+    if !rule.faults.iter().all(fits) {
         rule.faults = vec![HostFault::Crash];
         return is_kept && may_reboot;
     }

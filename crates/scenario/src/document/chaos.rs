@@ -24,7 +24,7 @@ pub struct Chaos {
     // only you know which hosts the system can do without. Name those. See journal/chaos.md.
     /// Hosts or groups that meet failures too, and not only delays.
     pub may_fail: Option<Located<Words>>,
-    /// The failures that those hosts meet. By default all but `damage`, `wipes` and `memory`.
+    /// The failures that those hosts meet. By default all but `damage`, `wipes`, `memory` and `roaming`.
     pub failures: Option<Vec<Preset>>,
     // Each finds a bug of bench/corpus that nothing else does. Off because a correct system need not
     // survive them. Name those that yours claims to. See journal/chaos-failures.md.
@@ -79,6 +79,8 @@ pub enum Preset {
     Wipes,
     /// The kill of a single process, even a child, for want of memory.
     Memory,
+    /// Hosts and NATs that get another address while programs go on.
+    Roaming,
 }
 
 impl Preset {

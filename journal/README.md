@@ -177,6 +177,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A container's command as process 1](namespaces-of-ids.md): ids are translated at the boundary, and adoption changes no verdict.
 - [A first reading](first-reading.md): whether a new reader can explain the code, and add a syscall to it.
 - [Names](names.md): replacing a private dialect with the field's words.
+- [Shared volumes](shared-volumes.md): showing what a host has, and not what it did.
 - [The book](book.md): testing what the pages say.
 - [Measures](measures.md): what is kept of them, and which hosts are excused.
 - [Comparisons](comparisons.md): a test that holds with few seeds and many figures.

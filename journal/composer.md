@@ -39,3 +39,15 @@ Numbering the draws, and skipping some, would tie a shrunk scenario to one seed 
 
 - A command that waited for its container started in the same instant as the restarted server, and found its port closed. It now waits for the container's health check too, but not for the first one, which may need `first_`.
 - An SDK that wrote nothing left a run undecided, though statuses are all that some commands have.
+
+## What real packages showed
+
+Three public packages were built from their sources, on Debian's PostgreSQL 15 and etcd 3.4, and imported with no edit.
+
+| package | what happened |
+|---|---|
+| `antithesishq/postgres-workload` | a hunt of 15 runs reached all 40 assertions, and found no failure |
+| `antithesishq/examples`, `etcd-docker` | a hunt of 30 runs reached all 6, and found no failure |
+| `antithesishq/aardvark-arena` | a hunt of 6 runs reached 31 of 32. In the first seed `eventually_queue_empty` never ended. A killed driver had left a player in the queue, that was paired with one of the check's two, and the other waited for ever |
+
+With the SDKs for Go, Rust, C++, Python, JavaScript and Java, a right program passed and a broken one failed by its assertion. Java's catalog isn't read.

@@ -8,43 +8,46 @@ use tidelock_tests::{Bench, edited};
 #[test]
 fn a_run_stops_if_a_host_misses_a_change_to_a_shared_volume() {
     let with = |mount| json!({ "volumes": [mount] });
-    let pair = |writer, reader| compose(&[(writer, with("v:/out")), (reader, with("v:/in"))]);
-    for (writer, reader) in [
-        ("echo bad > /out/f", "sleep 1; test ! -e /in/f"),
-        ("mkdir /out/d; busybox mv /out/d /out/e", "sleep 1; ls /in"),
-        ("mkdir /out/lock; busybox rmdir /out/lock", "sleep 1; mkdir /in/lock"),
-        ("touch /out", "sleep 1; stat /in"),
-        ("sleep 2; echo >> /out/f", "touch /in/f; exec sleep 999 < /in/f"),
+    let pair = |writer: &str, reader| compose(&[(writer, with("v:/out")), (reader, with("v:/in"))]);
+    // The status is for a writer that ends, and so shows what it has written.
+    for (status, writer, reader) in [
+        (1, "echo bad > /out/f", "sleep 1; test ! -e /in/f"),
+        (0, "mkdir /out/d; busybox mv /out/d /out/e", "sleep 1; test `ls /in` = e"),
+        (0, "mkdir /out/lock; busybox rmdir /out/lock", "sleep 1; mkdir /in/lock"),
+        (0, "touch /out", "sleep 1; stat /in"),
+        (3, "sleep 2; echo >> /out/f", "touch /in/f; exec sleep 999 < /in/f"),
     ] {
-        ends_with(3, &pair(writer, reader), "").says("SharedVolume: v");
+        ends_with(3, &pair(&running(writer), reader), "").says("SharedVolume: v");
+        ends_with(status, &pair(writer, reader), "");
     }
     ends_with(
         3,
-        &pair("echo > /out/f", "sleep 1; test ! -s /in/f; sleep 999"),
+        &pair(&running("echo > /out/f"), "sleep 1; test ! -s /in/f; sleep 999"),
         "faults: [{ do: crash, hosts: b, at: 5s }]",
     );
     let lock = compose(&[("mkdir /v/lock", json!({ "volumes": ["v:/v"], "scale": 2 }))]);
     ends_with(3, &lock, UNHEARD).says("SharedVolume");
     ends_with(1, &lock, "").says("File exists");
     ends_with(3, &compose(&[("touch /x/f; ls /y", json!({ "volumes": ["v:/x", "v:/y"] }))]), "");
+    for (status, writer) in [(0, "busybox ln -s g /v/f"), (3, "busybox mkfifo /v/f")] {
+        let reader = ("sleep 1; test `ls /v` = f", json!({ "volumes_from": ["a:ro"] }));
+        ends_with(status, &compose(&[(writer, with("/v")), reader]), "");
+    }
     ends_with(
         3,
         &compose(&[
-            ("busybox ln -s g /v/f", with("/v")),
-            ("sleep 1; ls /v", json!({ "volumes_from": ["a:ro"] })),
-        ]),
-        "",
-    );
-    ends_with(
-        3,
-        &compose(&[
-            ("echo >> /f", with("./input.yaml:/f")),
+            (&running("echo >> /f"), with("./input.yaml:/f")),
             ("sleep 1; cat /in/input.yaml", with(".:/in")),
         ]),
         "",
     );
     passes(&pair("echo > /out/a.log; cat /out/a.log", "sleep 1; echo > /in/b.log"), "");
     passes(&pair("sleep 1; touch /out/f", "ls /in; test ! -e /in/f; sleep 5"), "");
+}
+
+/// Nobody is shown what this has written, since it doesn't end.
+fn running(script: &str) -> String {
+    format!("{script}; sleep 999")
 }
 
 /// No service hears of a change in time.
@@ -73,8 +76,16 @@ fn a_change_that_nobody_could_see_stops_no_run() {
         ("echo up >> /v/log; sleep 5; cat <> /v/log", ": > /v/log"),
         ("echo up >> /v/log; sleep 5; echo up >> /v/log", "busybox rm -f /v/log"),
     ] {
-        ends_with(3, &sharing(first, second), "").says("SharedVolume");
+        ends_with(3, &sharing(&running(first), &running(second)), "").says("SharedVolume");
     }
+    ends_with(
+        0,
+        &sharing(
+            "echo a >> /v/log",
+            "echo b >> /v/log; test `busybox xargs < /v/log | busybox tr -d ' '` = ab",
+        ),
+        "",
+    );
     let of = |user| ("echo up >> /tmp/log", json!({ "volumes": ["v:/tmp"], "user": user }));
     ends_with(1, &compose(&[of("7"), of("8")]), "").says("Permission denied");
     ends_with(3, &compose(&[of("7"), of("8")]), UNHEARD).says("SharedVolume");
@@ -421,8 +432,16 @@ fn a_rename_hides_no_change() {
         (0, "mkdir /v/box", "busybox rmdir /v/box"),
         (0, "echo a > /v/a.new; busybox mv /v/a.new /v/a; cat /v/a", "echo b > /v/b; cat /v/b"),
     ] {
-        ends_with(status, &sharing(first, second), "");
+        ends_with(status, &sharing(&running(first), second), "");
     }
+    ends_with(
+        0,
+        &sharing(producer, "busybox mv /v/job /v/mine; test `cat /v/mine/data` = payload"),
+        "",
+    );
+    ends_with(1, &sharing(producer, "busybox rmdir /v/box"), "").says("not empty");
+    ends_with(3, &sharing(server, "busybox rm /v/log; : >> /v/log; sleep 5; test -s /v/log"), "");
+    ends_with(3, &sharing(server, "busybox mv /v/log /v/old; sleep 5; cat /v/old"), "");
 }
 
 #[test]
@@ -469,7 +488,7 @@ fn a_volume_is_shared_under_any_of_its_names() {
         ("./real:/v", json!({ "secrets": ["key"] }), "cat /run/secrets/key"),
     ] {
         let (write, look) = (json!({ "volumes": [first] }), format!("sleep 2; {look}"));
-        let file = compose(&[("echo new > /v/f", write), (&look, second)]);
+        let file = compose(&[(&running("echo new > /v/f"), write), (&look, second)]);
         let mut file: Value = serde_json::from_str(&file).unwrap();
         file["volumes"] = json!({ "v": { "name": "same" }, "w": { "name": "same" } });
         file["secrets"] = json!({ "key": { "file": "./real/f" } });

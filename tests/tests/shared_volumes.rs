@@ -45,7 +45,13 @@ fn a_run_stops_if_a_secret_is_read_after_a_write_to_its_file() {
         ),
         (
             3,
-            "if mkdir /app/one; then echo new >> /app/key; else cat /run/secrets/key; fi",
+            "if mkdir /app/one; then echo new >> /app/key; sleep 999; else cat /run/secrets/key; fi",
+            "./src:/app",
+            2,
+        ),
+        (
+            0,
+            "if mkdir /app/one; then echo new >> /app/key; else test `cat /run/secrets/key` = new; fi",
             "./src:/app",
             2,
         ),
@@ -79,16 +85,16 @@ fn a_run_stops_if_a_folders_time_stands_still_through_anothers_change() {
     let removal = "touch /v/f; sleep 6; busybox rm /v/f";
     let relink = "for it in 1 2 3 4; do busybox ln -sf x /v/link; sleep 2; done";
     let late = "host_option_defaults: { latency: 2s }";
-    let many = "sleep 1; for it in `busybox seq 520`; do busybox ln -s x /v/l; busybox rm /v/l; done; sleep 2; busybox ln -s x /v/l";
+    let many = "sleep 1; for it in `busybox seq 520`; do busybox ln -s x /v/l; busybox rm /v/l; done; sleep 2; busybox ln -s x /v/l; sleep 999";
     for (first, second, more) in [
         (removal, "sleep 5; stat /v; sleep 2; stat /v", late),
         (relink, "sleep 0.5; stat /v; sleep 1.8; stat /v", "host_option_defaults: { latency: 9s }"),
-        (many, "sleep 2.5; stat /v; sleep 4; stat /v", ""),
     ] {
         let file = compose(&[(first, with(&["v:/v"])), (second, with(&["v:/v"]))]);
         ends_with(3, &file, more).says("SharedVolume");
     }
     for (first, second) in [
+        (many, "sleep 1.5; old=`stat -c %Y /v`; sleep 4; test $old != `stat -c %Y /v`"),
         (replace, "sleep 2; stat /v/d; stat /v/d"),
         ("sleep 2; touch /v/d/f", "old=`stat -c %Y /v/d`; sleep 4; test $old != `stat -c %Y /v/d`"),
         (rotate, "for it in 1 2 3 4; do mkdir -p /v/d; sleep 2; done"),
@@ -104,14 +110,17 @@ fn a_run_stops_if_a_folders_time_stands_still_through_anothers_change() {
 fn anothers_rename_or_removal_moves_a_folders_time_and_stops_no_look_at_its_kind() {
     let save = "for it in 1 2 3 4; do echo $it > /v/t; busybox mv /v/t /v/state; sleep 2; done";
     let remove = "touch /v/f; sleep 2; busybox rm /v/f";
+    let going_on = &*format!("{remove}; sleep 999");
     for (status, first, second) in [
         (0, save, "for it in 1 2 3 4; do test -d /v; sleep 2; done"),
         (0, save, "for it in 1 2 3 4; do busybox cp /bin/sh /v; sleep 2; done"),
         (0, remove, "old=`stat -c %Y /v`; sleep 4; test $old != `stat -c %Y /v`"),
         (0, remove, "touch /mark; sleep 4; test /v -nt /mark"),
-        // The names themselves are still missed.
-        (3, remove, "sleep 4; ls /v"),
-        (3, remove, "sleep 4; test -e /v/f"),
+        // The names themselves are missed until the other has ended.
+        (3, going_on, "sleep 4; ls /v"),
+        (3, going_on, "sleep 4; test -e /v/f"),
+        (0, remove, "sleep 4; test -z `ls /v`"),
+        (1, remove, "sleep 4; test -e /v/f"),
     ] {
         let second = format!("sleep 1; {second}");
         ends_with(status, &compose(&[(first, with(&["v:/v"])), (&second, with(&["v:/v"]))]), "");

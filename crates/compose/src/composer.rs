@@ -4,8 +4,7 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 use tidelock_composer::{Entry, TEST_COMMANDS};
-use tidelock_inputs::{Fact, Listing, Name, Source};
-use tidelock_protocol::lower::Question;
+use tidelock_inputs::Source;
 
 use crate::images::Found;
 use crate::omissions::Omissions;
@@ -67,15 +66,7 @@ fn is_bound(hosts: &Value, directory: &Path) -> bool {
 
 /// Returns `TEMPLATE/NAME` for all that an image's templates hold, and the names of the files beside them.
 pub fn test_files(files: &Source) -> Vec<String> {
-    let names_in = |path: &str| {
-        let (folder, _) = Listing::default().follow(files, path.as_ref()).ok()?;
-        let Ok(Fact::Entries(entries)) = Listing::default().record(files, Question::List, &folder)
-        else {
-            return None;
-        };
-        let name = |name: &Name| name.as_path().to_string_lossy().into_owned();
-        Some(Vec::from_iter(entries.keys().map(name)))
-    };
+    let names_in = |path: &str| crate::images::names_in(files, path);
     let mut all = Vec::new();
     for template in names_in(TEST_COMMANDS).unwrap_or_default() {
         match names_in(&format!("{TEST_COMMANDS}/{template}")) {

@@ -36,6 +36,19 @@ impl Image {
     pub fn has(&self, path: &str) -> bool {
         has(&self.files, path).unwrap_or(false)
     }
+
+    pub fn has_files_in(&self, folder: &str) -> bool {
+        names_in(&self.files, folder).is_some_and(|names| !names.is_empty())
+    }
+}
+
+/// Returns `None` if `path` is no folder.
+pub fn names_in(files: &Source, path: &str) -> Option<Vec<String>> {
+    let (folder, _) = Listing::default().follow(files, path.as_ref()).ok()?;
+    let listed =
+        Listing::default().record(files, tidelock_protocol::lower::Question::List, &folder);
+    let Ok(Fact::Entries(entries)) = listed else { return None };
+    Some(entries.keys().map(|name| name.as_path().to_string_lossy().into_owned()).collect())
 }
 
 pub fn has(files: &Source, path: &str) -> Result<bool> {

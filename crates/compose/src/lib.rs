@@ -12,6 +12,7 @@ mod engines;
 mod env_file;
 mod helper;
 mod images;
+mod joining;
 mod kubernetes;
 mod mounts;
 mod network;
@@ -87,6 +88,8 @@ pub struct Options {
     pub profiles: Vec<String>,
     /// Numbers of replicas, in place of those in the file.
     pub scales: BTreeMap<String, u32>,
+    /// The services of each of these go on one machine.
+    pub joined: Vec<Vec<String>>,
     /// Archives, OCI layouts and directories of those, each perhaps for one service or image name.
     pub images: Vec<(Option<String>, PathBuf)>,
     /// The default is as `Missing`, but tells no registry of a stranger's what the user's variables hold.
@@ -111,6 +114,7 @@ pub fn import(options: &Options) -> Result<Imported> {
         file == Path::new(STDIN) || read_text(file).is_ok_and(|text| kubernetes::is_manifest(&text))
     };
     match options.files.iter().any(is_manifest) {
+        true if !options.joined.is_empty() => Err(Error::new("--join is only for Compose files")),
         true => kubernetes::import(options),
         false => import_compose(options),
     }
@@ -151,15 +155,16 @@ fn import_compose(options: &Options) -> Result<Imported> {
             ),
         }
     }
-    sharing::mark_shared(&services, &mut hosts, &project, &mut omissions);
+    sharing::mark_shared(&services, &mut hosts, (&project, &options.joined), &mut omissions);
     network::mark_separate(&services, &mut hosts, &project, &mut omissions);
     network::rename_clashing(&mut hosts, &mut omissions);
     omissions.leftovers("the top level", &project.rest);
-    let document = json!({
+    let mut document = json!({
         "general": { "first_address": addresses.first, "stop_time": stop_time(0, 0) },
         "dns": { "resolver": RESOLVER, "ipv6": addresses.has_ipv6 },
         "hosts": Value::Object(hosts),
     });
+    joining::join_all(&mut document, &options.joined, &images, &mut omissions)?;
     finish(document, &project.directory, &images, omissions, options)
 }
 

@@ -78,7 +78,7 @@ struct Mount<'a> {
 pub fn mark_shared(
     services: &Services,
     hosts: &mut Keys,
-    project: &Project,
+    (project, joined): (&Project, &[Vec<String>]),
     omissions: &mut Omissions,
 ) {
     let mut mounts = Vec::new();
@@ -131,6 +131,12 @@ pub fn mark_shared(
             part.to_string()
         };
         hosts[mount.service]["files"][&mount.target]["shared"] = json!(name);
+        let has =
+            |group: &[String], mount: &Mount<'_>| group.iter().any(|name| name == mount.service);
+        if joined.iter().any(|group| has(group, mount) && met.iter().all(|other| has(group, other)))
+        {
+            continue;
+        }
         let reason = format!(
             "each has its own copy of `{}`, so a run stops if one looks at what another has changed",
             mount.source

@@ -42,6 +42,8 @@ impl Kernel {
         let plan = world.plan(host);
         let world = plan.fork.map_or(world, |fork| world.with_seed(fork.seed_before));
         let stream = |purpose| boot.stream(&world, host, purpose);
+        let mut network = network::Network::new(world, host, &plan.network);
+        network.stack.set_tenants(plan.tenants().map(|tenant| tenant.address).collect());
         Self {
             platform,
             world,
@@ -77,7 +79,7 @@ impl Kernel {
             terminals: file::terminal::Terminals::default(),
             rings: Default::default(),
             filesystem: filesystem::Filesystem::new(procfs::ROOTS),
-            network: network::Network::new(world, host, &plan.network),
+            network,
             sockets: socket::Sockets::default(),
             plan,
         }

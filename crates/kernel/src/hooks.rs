@@ -111,6 +111,8 @@ pub trait Hooks {
     /// Tells the other hosts that have the volume of `path` of a `change` there, which has appended the `bytes`.
     /// Returns its number, unless this host tells no more.
     fn tell_sharers(&mut self, path: &[u8], change: SharedChange, bytes: &[u8]) -> Option<u64>;
+    /// This host's copy of a shared volume has something new to show.
+    fn on_shared_change(&mut self);
 
     /// The caller's address space is about to grow to so many committed bytes.
     fn on_memory_growth(&mut self, bytes: u64);

@@ -17,6 +17,8 @@ pub const DEFAULT_HOP_LIMIT: u8 = 64;
 pub struct Options {
     /// The uid that opened or accepted it.
     pub user: u32,
+    /// Which of the machine's containers has it.
+    pub(crate) tenant: u8,
     /// What `shutdown` was asked for before there was a connection. Linux fails that call, and
     /// then obeys it as far as it can without telling the peer.
     pub read_shut: bool,
@@ -162,6 +164,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             user: 0,
+            tenant: 0,
             read_shut: false,
             write_shut: false,
             reuse_address: false,

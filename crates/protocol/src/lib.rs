@@ -37,6 +37,7 @@ pub mod snapshot;
 pub mod spill;
 pub mod text;
 pub mod time;
+pub mod view;
 pub mod world;
 pub mod xsave;
 

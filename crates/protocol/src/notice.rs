@@ -68,6 +68,14 @@ pub enum Notice<'a> {
     Roamed { address: u32, behind: Option<crate::HostId> },
     /// The sender's [survey](crate::world::HostFault::Survey) has ended, and has counted so many packets.
     Surveyed { packets: u32 },
+    /// The next piece of an encoded [view](crate::view).
+    View {
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+        is_last: bool,
+    },
+    /// Whether the sender wants a view of each change of the volumes that it shares with the receiver.
+    Follow(bool),
 }
 
 /// Why a run ends before its stop time.

@@ -43,8 +43,12 @@ pub fn judge(
 
     let full_disk = crate::full_disk::explain(world, hosts, &mut verdict.failures);
     let stop = first_error(world, hosts, |host| &host.stop).or(full_disk);
-    let stops =
-        stop.into_iter().chain(checks::containers::first_difference(world, hosts, run_end.at));
+    let stops = stop.into_iter().chain(checks::containers::first_difference(
+        evidence.scenario,
+        world,
+        hosts,
+        run_end.at,
+    ));
     if let Some(error) = stops.min_by_key(|error| error.at_ns) {
         // What was still to come, such as an exit or a line that must be printed, is unknown.
         verdict.failures.retain(|failure| failure.at_ns.is_some() && failure.at_ns < error.at_ns);

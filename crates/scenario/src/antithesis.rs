@@ -40,6 +40,7 @@ fn output_file() -> String {
 pub fn hear_assertions(plan: &mut HostPlan) {
     plan.hears_assertions = true;
     let output = output_file();
+    let roots = Vec::from_iter(plan.tenants().map(|own| own.root.clone()).chain([String::new()]));
     // Processes under all accounts write there.
     for (path, source, mode) in [
         (OUTPUT_FOLDER, FileSource::Tmpfs, 0o777),
@@ -48,8 +49,10 @@ pub fn hear_assertions(plan: &mut HostPlan) {
         (&output, FileSource::Text(String::new()), 0o666),
         (LIBRARY, FileSource::AssertionLibrary, 0o755),
     ] {
-        plan.files.retain(|file| file.path != path);
-        plan.files.push(PlannedFile { mode: Some(mode), ..plain(path.into(), source) });
+        for path in roots.iter().map(|root| format!("{root}{path}")) {
+            plan.files.retain(|file| file.path != path);
+            plan.files.push(PlannedFile { mode: Some(mode), ..plain(path, source.clone()) });
+        }
     }
     plan.files.sort_by(|first, second| first.path.cmp(&second.path));
 }

@@ -105,13 +105,13 @@ fn check(key: &Located<String>, host: &Host) -> Result<()> {
 fn spare(document: &mut Document, name: &str, is_optional: bool) -> Result<()> {
     let names = document.hosts.0.iter().map(|(key, _)| key.value.clone());
     let others = written(Words::new(names.filter(|other| other != name).collect()));
-    let of_faults = document.faults.iter().map(|fault| &fault.hosts);
+    let of_faults = document.faults.iter().chain(&document.churn).map(|fault| &fault.hosts);
     for named in of_faults.chain(document.chaos.iter().map(|chaos| &chaos.may_fail)).flatten() {
         if named.0.iter().any(|host| host.eq_ignore_ascii_case(name)) {
             return Err(named.mistake("no fault can strike the composer", "leave it out"));
         }
     }
-    for fault in &mut document.faults {
+    for fault in document.faults.iter_mut().chain(&mut document.churn) {
         if !matches!(fault.kind, FaultKind::Heal | FaultKind::Quiet) {
             fault.value.hosts.get_or_insert_with(|| others.clone());
         }

@@ -10,7 +10,7 @@ use tidelock_protocol::{HostId, Span};
 use crate::command::Commands;
 use crate::document::container::{self as written, OpenPorts, Probe, ProbeKind};
 use crate::document::units::Time;
-use crate::document::{Located, Process, Role, Signal};
+use crate::document::{Located, Process, Signal};
 use crate::error::{Mistake, Result};
 use crate::files;
 use crate::hosts::HostInstance;
@@ -50,11 +50,12 @@ impl Commands<'_> {
         value.mounts = mounts.collect::<Result<_>>()?;
         for path in value.mounts.iter().flat_map(|(path, source)| [path, source]) {
             files::check_path(path, &bytes)?;
-            if !path.starts_with('/')
-                || self.host.written(&self.scenario.document).role != Some(Role::Pod)
-            {
-                let help = "give the host `role: pod`, and begin each path with `/`";
-                return Err(Mistake::new(bytes, "`mounts` has absolute paths, in a pod", help));
+            if !path.starts_with('/') {
+                return Err(Mistake::new(
+                    bytes,
+                    "`mounts` has absolute paths",
+                    "begin each with `/`",
+                ));
             }
         }
         Ok(Some(value))
@@ -105,6 +106,7 @@ impl Commands<'_> {
             read_only: written.read_only,
             writable: written.writable,
             nocopy: written.nocopy,
+            tenant: crate::tenants::of(self.host.written(&self.scenario.document), process),
         })))
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use tidelock_protocol::world::container::Container;
 use tidelock_protocol::world::lifecycle::Readiness;
 use tidelock_protocol::world::{
     FileOwner, FileSource, HOSTS_FOLDER, HostPlan, PlannedFile, ProcessPlan, SCENARIO_FOLDER,
@@ -179,6 +180,7 @@ impl View {
                 size_bytes: file.size.map(|size| size.0),
             });
         }
+        files.extend(crate::tenants::roots(host.written(document)));
         let image = document.setting(host.written(document), |given| given.image);
         if image.is_none() && scenario.places.root.is_some() {
             let cover = |path: &String| plain(path.clone(), FileSource::Tmpfs);
@@ -205,6 +207,30 @@ impl View {
     /// Returns the view of a host that has been planned.
     pub fn planned(HostPlan { image, files, working_directory, .. }: HostPlan) -> Self {
         Self { image, files, working_directory, own_programs: BTreeSet::new(), binds_named: false }
+    }
+
+    /// Returns what one of the host's containers sees, unless that is the same. A pod's are not told apart.
+    pub fn of_container(&self, container: &Container, is_pod: bool) -> Option<Self> {
+        if is_pod || container.tenant.is_none() && container.mounts.is_empty() {
+            return None;
+        }
+        let (root, mut own) = (container.tenant.as_ref().map_or("", |own| &own.root), self.clone());
+        own.files.clear();
+        for file in &self.files {
+            match (below(&file.path, root), &file.source) {
+                (Some(""), FileSource::Image(image)) => own.image = image.clone(),
+                (Some(path), _) => {
+                    own.files.push(PlannedFile { path: path.into(), ..file.clone() })
+                }
+                (None, _) => {}
+            }
+        }
+        for (path, source) in &container.mounts {
+            let lower = self.lower_path(source);
+            own.files.extend(lower.map(|lower| plain(path.clone(), FileSource::Bind(lower))));
+        }
+        own.files.sort_by(|first, second| first.path.cmp(&second.path));
+        Some(own)
     }
 
     /// What the host finds at `path`, given a way to `look` at the lower layer.
@@ -237,9 +263,12 @@ impl View {
     pub fn lower_path(&self, path: &str) -> Option<String> {
         let normal = without_dots(path);
         match self.covering(&normal) {
-            Some((PlannedFile { source: FileSource::Bind(source), .. }, rest)) => {
-                Some(format!("{source}{rest}"))
-            }
+            Some((
+                PlannedFile {
+                    source: FileSource::Bind(source) | FileSource::Image(source), ..
+                },
+                rest,
+            )) => Some(format!("{source}{rest}")),
             Some(_) => None,
             None if is_built_in(&normal) => None,
             None if self.image.is_empty() => Some(path.into()),
@@ -254,7 +283,11 @@ impl View {
     fn covering<'p>(&self, path: &'p str) -> Option<(&PlannedFile, &'p str)> {
         let mut files = self.files.iter().rev();
         let covering = files.find_map(|file| Some((file, below(path, &file.path)?)));
-        covering.filter(|it| !matches!(it.0.source, FileSource::Directory | FileSource::Volume))
+        let mut roots =
+            self.files.iter().filter(|file| matches!(file.source, FileSource::Image(_)));
+        covering
+            .filter(|it| !matches!(it.0.source, FileSource::Directory | FileSource::Volume))
+            .or_else(|| roots.find_map(|file| Some((file, below(path, &file.path)?))))
     }
 
     /// Whether a host with an image is given the file at `path` merely because the scenario names it.

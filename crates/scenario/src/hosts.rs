@@ -162,13 +162,14 @@ impl Hosts {
         }
         for host in &self.all {
             let written = host.written(document);
-            let Some(given) = &written.secondary_ip_addr else { continue };
-            if written.nat.is_some() {
-                return Err(given.mistake("a NAT has only one address", "remove this"));
-            }
-            if let Some(other) = taken.insert(given.0, host.name.clone()) {
-                let message = format!("{other} and {} both have {}", host.name, given.0);
-                return Err(given.mistake(message, "give each secondary address to one host"));
+            for given in written.further_addresses() {
+                if written.nat.is_some() {
+                    return Err(given.mistake("a NAT has only one address", "remove this"));
+                }
+                if let Some(other) = taken.insert(given.0, host.name.clone()) {
+                    let message = format!("{other} and {} both have {}", host.name, given.0);
+                    return Err(given.mistake(message, "give each secondary address to one host"));
+                }
             }
         }
         self.hand_out_addresses(document, &taken)
@@ -288,6 +289,7 @@ fn check_entry(document: &Document, key: &Located<String>, host: &document::Host
         return Err(pid.mistake("this can't be the first process id", help));
     }
     document.layers(host).filter_map(|given| given.environment).try_for_each(check_environment)?;
+    crate::tenants::check(document, host)?;
     host.processes.iter().try_for_each(|process| check_process(document, process))
 }
 

@@ -33,6 +33,7 @@ pub mod reports;
 mod resolve;
 mod sharing;
 mod sysctls;
+mod tenants;
 mod variant;
 
 use std::collections::BTreeMap;
@@ -72,6 +73,7 @@ use crate::population::map::Map;
 pub use crate::prepare::Preparation;
 pub use crate::resolve::Resolved;
 pub use crate::sharing::Start;
+pub use crate::tenants::CONTAINERS;
 pub use crate::variant::{DELAYS, DrawnFault, Struck, Variant, to_yaml};
 
 /// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
@@ -330,6 +332,11 @@ impl Scenario {
     /// In order of id.
     pub fn host_names(&self) -> impl Iterator<Item = &str> {
         self.hosts.all.iter().map(|host| host.name.as_str())
+    }
+
+    /// Whether `host` is one of a group.
+    pub fn is_replica(&self, host: HostId) -> bool {
+        self.hosts.all[host.index()].index.is_some()
     }
 
     pub fn host_count(&self) -> usize {

@@ -125,6 +125,8 @@ impl Places {
         mounts.extend(for_binds);
         let images = document.all_settings().filter_map(|given| given.image);
         let images = images.chain(versions.filter_map(|(_, version)| version.image.as_ref()));
+        let machines = document.hosts.0.iter().flat_map(|(_, host)| crate::tenants::machines(host));
+        let images = images.chain(machines.map(|machine| &machine.image));
         let images = BTreeSet::from_iter(images.map(|written| Image::named(written, &folder)));
 
         let template = find_template(document, read)?;

@@ -412,6 +412,9 @@ impl<'a> Resolver<'a> {
         let host = &self.scenario.hosts.all[id.index()];
         let process = &host.written(&self.scenario.document).processes[place as usize];
         let commands = Commands { scenario: self.scenario, host };
+        let is_pod = host.written(&self.scenario.document).role == Some(document::Role::Pod);
+        let own = commands.container(process)?.and_then(|own| view.of_container(&own, is_pod));
+        let view = own.as_ref().unwrap_or(view);
         let mut environment = commands.environment(process, !view.image.is_empty())?;
         if let Some(version) = version {
             environment

@@ -42,6 +42,9 @@ pub struct Import {
     /// Give a service this many replicas
     #[arg(long = "scale", value_name = "SERVICE=N", value_parser = scale)]
     scales: Vec<(String, u32)>,
+    /// Put these services on one machine, where they share their volumes' very files. It can be given several times
+    #[arg(long = "join", value_name = "SERVICE,SERVICE…")]
+    joined: Vec<String>,
     /// When to ask a registry: for `missing` images, as by default, `always`, which renews the pins, or `never`
     #[arg(long, value_name = "WHEN", env = "TIDELOCK_PULL")]
     pull: Option<Pull>,
@@ -87,6 +90,11 @@ impl Import {
             environment: variables.flatten().collect(),
             env_files: self.env_files,
             profiles: self.profiles,
+            joined: self
+                .joined
+                .iter()
+                .map(|names| names.split(',').map(Into::into).collect())
+                .collect(),
             scales: self.scales.into_iter().collect(),
             images: self.images.iter().map(image).collect(),
         };

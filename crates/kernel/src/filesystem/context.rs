@@ -25,6 +25,7 @@ pub(super) fn top(kernel: &mut Kernel) -> (Dentry, Dentry) {
 /// Gives `pid` the context in which the process at `origin` in the plan starts.
 pub fn start_context(kernel: &mut Kernel, pid: Pid, origin: u32) {
     let (root, directory) = top(kernel);
+    super::containers::prepare_for_visitor(kernel, origin);
     let root = kernel.filesystem.own_root(origin).cloned().unwrap_or(root);
     let context = FsContext { root, directory, umask: 0o022 };
     kernel.filesystem.contexts.insert(pid, Rc::new(RefCell::new(context)));

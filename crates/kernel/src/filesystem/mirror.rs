@@ -4,14 +4,13 @@
 
 use linux_raw_sys::general::*;
 use tidelock_protocol::HostId;
-use tidelock_protocol::world::container::{SharedChange, SharedUse};
+use tidelock_protocol::world::container::SharedChange;
 
 use super::content::Content;
 use super::dentry::Dentry;
 use super::directory::Dir;
 use super::disk;
 use super::image::Image;
-use super::inode::{Attributes, Inode, Timestamp};
 use super::{context, logs, names, sharing};
 use crate::prelude::*;
 
@@ -38,8 +37,7 @@ pub fn repeat(
         {
             let is_append = change == SharedChange::Appended;
             disk::commit_path(kernel, &top, &file, is_append);
-            let heard = SharedUse::Heard { source, number };
-            sharing::on_heard(kernel, (place as u32, below.into()), heard, is_append);
+            sharing::on_heard(kernel, (place as u32, below.into()), (source, number), is_append);
         }
     }
 }
@@ -64,7 +62,11 @@ fn apply(
         }
         // What another mount covers stays hidden.
         _ if name.is_some() && found.as_ref().is_some_and(Dentry::is_mount_root) => None,
-        SharedChange::Made { mode, owner } => make(kernel, dir, name?, mode, owner),
+        SharedChange::Made { mode, owner } => {
+            let is_dir = mode & S_IFMT == S_IFDIR;
+            let body = if is_dir { Dir::body(None) } else { Content::body(Image::default()) };
+            names::add_unseen(kernel, &dir, name?, (mode, owner), body)
+        }
         SharedChange::Permitted { mode, owner } => {
             let file = found.filter(|file| file.kind() == mode & S_IFMT)?;
             file.change(kernel, |it| (it.mode, (it.uid, it.gid)) = (mode, owner));
@@ -79,30 +81,6 @@ fn apply(
 
 fn child(kernel: &mut Kernel, dir: &Dentry, name: &[u8]) -> Option<Dentry> {
     dir.is_dir().then(|| dir.child(kernel, name).ok()?)?
-}
-
-fn make(
-    kernel: &mut Kernel,
-    dir: Dentry,
-    name: &[u8],
-    mode: u32,
-    owner: (u32, u32),
-) -> Option<Dentry> {
-    let body = match mode & S_IFMT {
-        _ if !dir.is_dir() => return None,
-        _ if kernel.filesystem.names_added >= super::room::total_names(kernel) => return None,
-        S_IFDIR => Dir::body(None),
-        _ => Content::body(Image::default()),
-    };
-    let attributes = Attributes::new(mode, owner, Timestamp::now(kernel));
-    let number = names::next_number(&mut kernel.filesystem);
-    let file = Dentry::new(Some(&dir), name, Inode::new(number, dir.volume, attributes, body));
-    disk::inode_created(kernel, &file);
-    disk::name_will_change(kernel, &dir, name);
-    dir.set_child(name, Some(file.clone()));
-    kernel.filesystem.names_added += 1;
-    dir.touch(kernel);
-    Some(file)
 }
 
 fn append(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) -> Result<(), Errno> {

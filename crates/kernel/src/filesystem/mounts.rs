@@ -53,14 +53,30 @@ pub fn mount_table(kernel: &Kernel) -> Vec<Mounted> {
         let parent_id = Volume::MOUNTED.iter().rfind(is_above).map_or(0, |it| it.0.mount_id());
         Mounted { id: volume.mount_id(), parent_id, volume, path: path.into() }
     });
-    let of_host = kernel.filesystem.mounts.roots.values().map(|root| Mounted {
+    let (origin, roots) = (
+        kernel.tasks.process(kernel.pid()).map_or(0, |own| own.origin),
+        &kernel.filesystem.mounts.roots,
+    );
+    let tenant = kernel.plan.tenant_at(origin).map(|tenant| tenant.root.as_str());
+    let is_callers = |&(&place, _): &(&usize, _)| {
+        let PlannedFile { path, source, .. } = &kernel.plan.files[place];
+        let above = kernel
+            .plan
+            .tenants_root_above(path)
+            .map(|(place, ..)| kernel.plan.files[place].path.as_str());
+        above == tenant && !matches!(source, FileSource::Image(_))
+    };
+    let top = tenant.and(kernel.filesystem.own_root(origin));
+    let of_host = roots.iter().filter(is_callers).map(|(_, root)| Mounted {
         id: root.mount_id(),
         parent_id: root.parent().map_or(0, |parent| parent.mount_id()),
         volume: root.volume,
-        path: root.path(),
+        path: top.map_or_else(|| root.path(), |top| root.path_below(Some(top))),
     });
-    let own = kernel.filesystem.mounts_in(&kernel.fs_context().root);
-    let mut planned = own.unwrap_or_else(|| of_host.collect());
+    let borrowed = kernel.filesystem.mounts_in(&kernel.fs_context().root);
+    let has_own_tree = kernel.plan.is_pod && borrowed.is_some();
+    let mut planned = borrowed.unwrap_or_default();
+    planned.extend(of_host.filter(|_| !has_own_tree));
     planned.sort_by(|first, second| first.path.cmp(&second.path));
     standard.chain(planned).collect()
 }
@@ -195,13 +211,19 @@ fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
 }
 
 fn is_mount(source: &FileSource) -> bool {
-    matches!(source, FileSource::Bind(_) | FileSource::Volume | FileSource::Tmpfs)
+    !matches!(source, FileSource::Text(_) | FileSource::Directory | FileSource::AssertionLibrary)
 }
 
 /// Where the file at `place` in the plan would lie now. As a mount would, it covers the directory
 /// that a link leads to, and not the link.
 fn resolved(kernel: &mut Kernel, root: &Dentry, place: usize) -> Vec<u8> {
-    resolved_path(kernel, root, &kernel.plan.files[place].path.clone())
+    let path = kernel.plan.files[place].path.clone();
+    // A tenant's links lead to its own files.
+    let own = kernel.plan.tenants_root_above(&path).and_then(|(place, _, rest)| {
+        Some((kernel.filesystem.mounts.roots.get(&place)?.clone(), rest))
+    });
+    let (root, path) = own.unwrap_or((root.clone(), &path));
+    resolved_path(kernel, &root, path)
 }
 
 pub(super) fn resolved_path(kernel: &mut Kernel, root: &Dentry, path: &str) -> Vec<u8> {
@@ -209,7 +231,7 @@ pub(super) fn resolved_path(kernel: &mut Kernel, root: &Dentry, path: &str) -> V
     let mut ends = (1..=path.len()).rev().filter(|&end| path.get(end).is_none_or(|&it| it == b'/'));
     let found = ends.find_map(|end| {
         let dir = Walk::unchecked(kernel, root).dentry(root.clone(), &path[..end], true).ok()?;
-        let above = if dir.is_same_file(root) { Vec::new() } else { dir.path() };
+        let above = if dir.parent().is_none() { Vec::new() } else { dir.path() };
         dir.is_dir().then(|| [&above, &path[end..]].concat())
     });
     found.unwrap_or(path)
@@ -337,6 +359,9 @@ pub(super) fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<De
             let body = Content::body(Image::generated(&super::assertions::library()));
             add(kernel, dir, name, S_IFREG | 0o755, dir.volume, body)
         }
+        FileSource::Image(image) => {
+            cover(dir, name, root_at(kernel, image, dir.number_of_child(name.as_bytes())).inode())
+        }
         FileSource::Volume if kernel.plan.is_pod => {
             add(kernel, dir, name, S_IFDIR | 0o755, Volume::Disk, Dir::body(None))
         }
@@ -360,7 +385,8 @@ pub(super) fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<De
 /// The root's own directory for the file at `place`, which is `name` in `dir`, or else an empty one.
 fn own_directory(kernel: &mut Kernel, place: usize, dir: &Dentry, name: &str) -> Dentry {
     let PlannedFile { path, source, .. } = kernel.plan.files[place].clone();
-    let (image, is_volume) = (kernel.plan.image.clone(), source == FileSource::Volume);
+    let ((image, own_path), is_volume) =
+        (kernel.plan.in_image(&path), source == FileSource::Volume);
     let volume = if is_volume { Volume::Disk } else { dir.volume };
     let is_containers = is_volume && !image.is_empty();
     let own = if let Some((image, path)) = super::seeding::foreign_seed(kernel, place) {
@@ -368,7 +394,7 @@ fn own_directory(kernel: &mut Kernel, place: usize, dir: &Dentry, name: &str) ->
     } else if is_volume && !super::seeding::copies_image(&kernel.plan, &path) {
         None
     } else if is_inside_bind(kernel, place) || is_containers && dir.volume != Volume::Disk {
-        bind(kernel, &image, &path, dir, name, volume)
+        bind(kernel, &image, &own_path, dir, name, volume)
     } else {
         dir.child(kernel, name.as_bytes()).ok().flatten()
     };

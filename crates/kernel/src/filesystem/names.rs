@@ -232,6 +232,39 @@ fn set_entry(kernel: &mut Kernel, last: &Last, child: Option<Dentry>) {
     last.dir.set_child(&last.name, child);
 }
 
+/// Makes `name` in `dir` for another host that shares it. No process is its maker, and no watch hears of it.
+pub(super) fn add_unseen(
+    kernel: &mut Kernel,
+    dir: &Dentry,
+    name: &[u8],
+    (mode, owner): (u32, (u32, u32)),
+    body: Body,
+) -> Option<Dentry> {
+    if !dir.is_dir() || kernel.filesystem.names_added >= room::total_names(kernel) {
+        return None;
+    }
+    let attributes = Attributes::new(mode, owner, Timestamp::now(kernel));
+    let number = next_number(&mut kernel.filesystem);
+    let file = Dentry::new(Some(dir), name, Inode::new(number, dir.volume, attributes, body));
+    disk::inode_created(kernel, &file);
+    disk::name_will_change(kernel, dir, name);
+    dir.set_child(name, Some(file.clone()));
+    kernel.filesystem.names_added += 1;
+    dir.touch(kernel);
+    Some(file)
+}
+
+/// The same to remove the `file` with that name, and all below it.
+pub(super) fn remove_unseen(kernel: &mut Kernel, dir: &Dentry, name: &[u8], file: &Dentry) {
+    for child in file.loaded_children() {
+        remove_unseen(kernel, file, &child.name(), &child);
+    }
+    disk::name_will_change(kernel, dir, name);
+    dir.set_child(name, None);
+    dir.touch(kernel);
+    drop_link(kernel, file);
+}
+
 pub(super) fn next_number(filesystem: &mut Filesystem) -> u64 {
     // Well above the numbers of pipes and sockets.
     const FIRST: u64 = 1 << 31;

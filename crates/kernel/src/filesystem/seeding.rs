@@ -20,7 +20,7 @@ pub(super) fn foreign_seed(kernel: &mut Kernel, place: usize) -> Option<Seed> {
     if file.source != FileSource::Volume || image.is_empty() || name.contains(':') {
         return None;
     }
-    let own = copies_image(&kernel.plan, &file.path).then_some((image, file.path));
+    let own = copies_image(&kernel.plan, &file.path).then(|| kernel.plan.in_image(&file.path));
     let is_foreign = |seed: &Seed| Some(seed) != own.as_ref();
     let mut seeds = Vec::new();
     for plan in in_order_of_creation(world).into_iter().filter(|plan| !plan.image.is_empty()) {
@@ -28,7 +28,7 @@ pub(super) fn foreign_seed(kernel: &mut Kernel, place: usize) -> Option<Seed> {
         for copy in copies
             .filter(|copy| copy.source == FileSource::Volume && copies_image(&plan, &copy.path))
         {
-            let seed = (plan.image.clone(), copy.path.clone());
+            let seed = plan.in_image(&copy.path);
             if !seeds.contains(&seed) {
                 seeds.push(seed);
             }

@@ -73,7 +73,11 @@ fn spawn(
     let plan = &kernel.plan.processes[origin as usize];
     let credentials = Credentials {
         gid: Ids::all(plan.gid),
-        groups: kernel.plan.groups.clone(),
+        groups: kernel
+            .plan
+            .tenant_at(origin)
+            .map_or(&kernel.plan.groups, |own| &own.groups)
+            .clone(),
         ..Credentials::of_user(plan.uid)
     };
     let privileges = privileges::of(kernel, origin, owner);

@@ -74,7 +74,7 @@ const KERNEL: Table = &[
     ("core_pattern", Setting("core")),
     ("core_uses_pid", Setting("0")),
     ("domainname", Composed(|kernel, _| line(kernel.tasks.names().domain.escape_ascii()))),
-    ("hostname", Composed(|kernel, _| line(kernel.tasks.names().host.escape_ascii()))),
+    ("hostname", Composed(|kernel, _| line(kernel.hostname().escape_ascii()))),
     ("ngroups_max", Fixed("65536")),
     ("osrelease", Fixed(RELEASE)),
     ("ostype", Fixed("Linux")),

@@ -155,6 +155,10 @@ impl Hooks for Kernel {
         supervisor::tell_sharers(self, path, change, bytes)
     }
 
+    fn on_shared_change(&mut self) {
+        supervisor::on_shared_change(self);
+    }
+
     fn on_memory_growth(&mut self, bytes: u64) {
         supervisor::on_memory_growth(self, bytes);
     }

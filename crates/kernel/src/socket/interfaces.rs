@@ -64,7 +64,12 @@ pub fn addresses(kernel: &Kernel, is_v4: bool) -> impl Iterator<Item = (&Interfa
     let all = routing.interfaces().iter().flat_map(|interface| {
         routing.addresses_on(interface.index).map(move |address| (interface, address))
     });
-    all.filter(move |(_, address)| address.local.is_ipv4() == is_v4)
+    all.filter(move |(_, address)| address.local.is_ipv4() == is_v4 && is_callers(kernel, address))
+}
+
+/// A container sees no address of the others on its machine.
+pub fn is_callers(kernel: &Kernel, address: &Address) -> bool {
+    !kernel.network.stack.is_of_other_tenant(kernel.tenant_number(), address.local)
 }
 
 pub fn first_v4(kernel: &Kernel, index: u32) -> Option<IpAddr> {

@@ -136,7 +136,12 @@ pub(super) fn labelled<'a>(
     let interface = interfaces::named(kernel, name).ok_or(Errno::ENODEV)?;
     let mut own = interfaces::routing(kernel).addresses_on(interface.index);
     let has_label = |address: &Address| interfaces::label(interface, address).as_bytes() == label;
-    Ok((interface, own.find(|address| address.local.is_ipv4() && has_label(address))))
+    Ok((
+        interface,
+        own.find(|address| {
+            address.local.is_ipv4() && has_label(address) && interfaces::is_callers(kernel, address)
+        }),
+    ))
 }
 
 /// `struct arpreq`.

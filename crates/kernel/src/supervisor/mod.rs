@@ -66,7 +66,7 @@ pub use self::notice::receive;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
 pub use self::servers::may_write_ready_line;
 use self::service::Service;
-pub use self::sharers::tell_sharers;
+pub use self::sharers::{on_shared_change, tell_sharers};
 pub use self::strikes::on_continued;
 pub use self::targets::meet as on_target_found;
 use crate::chaos;
@@ -251,6 +251,7 @@ fn reconcile(kernel: &mut Kernel) {
         container::reconcile(kernel, place);
         state::settle(kernel, place);
     }
+    sharers::reconcile(kernel);
     orders::reconcile(kernel);
     scrapes::reconcile(kernel);
     wake_at(kernel, next_event(kernel).min(scrapes::next_event(kernel)));

@@ -77,6 +77,10 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
         Notice::Surveyed { packets } => {
             return crate::chaos::note_survey(kernel, source, sent, packets);
         }
+        Notice::View { bytes, is_last } => {
+            return super::sharers::on_view(kernel, source, bytes, is_last);
+        }
+        Notice::Follow(wants) => super::sharers::on_follow(kernel, source, wants),
         Notice::Pod(state) => return kernel.network.follow_pod(source, state),
         Notice::Moved { address } => {
             return kernel.network.follow_move(kernel.now, source, address.into());

@@ -18,6 +18,7 @@ pub fn enter(kernel: &mut Kernel, place: u32, state: State) {
         let pid = service.pid();
         service::record(kernel, place, pid, Action::Enters(state));
         super::targets::on_new_state(kernel, place, state);
+        super::sharers::on_new_state(kernel, place, state);
         super::orders::tasks::on_new_state(kernel, place);
     }
 }

@@ -12,8 +12,7 @@ syscalls![uname, sethostname, setdomainname, sysinfo, getrandom(Data, _, _), iop
 const MAX_NAME_BYTES: usize = 64;
 
 fn uname(kernel: &mut Kernel, into: UserPtr<[[u8; MAX_NAME_BYTES + 1]; 6]>) -> SyscallResult {
-    let names = kernel.tasks.names();
-    let (host, domain) = (&names.host[..], &names.domain[..]);
+    let (host, domain) = (&kernel.hostname()[..], &kernel.tasks.names().domain[..]);
     let fields = [b"Linux", host, RELEASE.as_bytes(), VERSION.as_bytes(), b"x86_64", domain];
     let padded = fields.map(|text| {
         let (mut field, length) = ([0; _], text.len().min(MAX_NAME_BYTES));

@@ -16,6 +16,7 @@ mod namespace;
 mod process;
 pub mod rseq;
 pub mod seccomp;
+mod tenants;
 mod thread;
 mod usage;
 

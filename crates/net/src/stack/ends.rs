@@ -40,7 +40,10 @@ impl Stack {
         let choices =
             [outgoing.interface, query.interface, if is_multicast { preferred } else { 0 }];
         let interface = choices.into_iter().find(|&index| index != 0).unwrap_or(0);
-        let way = self.way_for(Query { interface, ..query }, socket.options.device)?;
+        let mut way = self.way_for(Query { interface, ..query }, socket.options.device)?;
+        if let source @ Some(_) = self.source_for_tenant(socket.options.tenant, way.source) {
+            way = self.way_for(Query { interface, source, ..query }, socket.options.device)?;
+        }
         if way.kind == RouteKind::Broadcast && !socket.options.broadcast {
             return Err(Error::AccessDenied);
         }

@@ -23,6 +23,7 @@ mod raw;
 mod socket;
 mod status;
 mod stream;
+mod tenants;
 
 use alloc::collections::VecDeque;
 use core::net::{Ipv4Addr, Ipv6Addr};
@@ -67,6 +68,7 @@ pub struct Stack {
     reassembly: Reassembly,
     pool: Pool,
     counters: Counters,
+    tenants: tenants::Tenants,
 }
 
 impl Stack {
@@ -96,6 +98,7 @@ impl Stack {
             reassembly: Reassembly::default(),
             pool: Pool::default(),
             counters: Counters::default(),
+            tenants: Default::default(),
         }
     }
 
@@ -117,9 +120,12 @@ impl Stack {
 
     /// Drops every socket and packet, and sends nothing to any peer. All ids become invalid.
     pub fn crash(&mut self) {
-        let pool = core::mem::take(&mut self.pool);
-        *self =
-            Self { pool, ..Self::attached(self.routing.attachment().clone(), self.random.clone()) };
+        let (pool, tenants) = (core::mem::take(&mut self.pool), core::mem::take(&mut self.tenants));
+        *self = Self {
+            pool,
+            tenants,
+            ..Self::attached(self.routing.attachment().clone(), self.random.clone())
+        };
     }
 
     /// A raw socket comes from [`Self::open_raw`].

@@ -73,6 +73,7 @@ impl Stack {
         }
         if !(ip.is_unspecified()
             || self.routing.kind_of(ip).is_some()
+                && !self.is_of_other_tenant(socket.options.tenant, ip)
             || socket.options.free_bind
             || socket.options.transparent)
         {
@@ -276,11 +277,15 @@ impl Stack {
         remote: SocketAddr,
         by: u32,
     ) -> impl Iterator<Item = SocketId> + Clone {
+        let tenant = self.receiving_tenant(protocol, local, remote);
         self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
             let socket = &self.sockets[id];
             let is_peer = matches!(protocol, Protocol::Ping | Protocol::Raw)
                 || socket.remote.is_none_or(|peer| peer == remote);
-            is_peer && socket.covers(local.ip()) && socket.may_use(by)
+            is_peer
+                && socket.covers(local.ip())
+                && socket.may_use(by)
+                && tenant.is_none_or(|tenant| tenant == socket.options.tenant)
         })
     }
 
@@ -331,6 +336,7 @@ fn overlap(new: &Socket, old: &Socket) -> bool {
     let devices = [new.options.device, old.options.device];
     (new.covers(old.local.ip()) || old.covers(new.local.ip()))
         && (devices.contains(&0) || devices[0] == devices[1])
+        && new.options.tenant == old.options.tenant
 }
 
 /// Of both ports and the remote address, whose low bits tell hosts apart in either family.

@@ -107,6 +107,7 @@ impl<'a> WorldBuilder<'a> {
         });
         let id = HostId(self.hosts.len() as u32 - 1);
         let addresses = [host.address].into_iter().chain(host.plan.network.secondary_address);
+        let addresses = addresses.chain(host.plan.tenants().map(|tenant| tenant.address));
         let addresses = addresses.chain(host.plan.spare_addresses.iter().copied());
         let addresses = addresses.chain(host.plan.network.addresses_elsewhere.iter().copied());
         self.addresses.extend(addresses.map(|it| AddressSlot { address: it.to_bits(), host: id }));

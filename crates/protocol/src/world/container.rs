@@ -45,6 +45,19 @@ pub struct Container {
     pub writable: Vec<String>,
     /// Its image doesn't fill the host's volumes at these paths.
     pub nocopy: Vec<String>,
+    pub tenant: Option<Tenant>,
+}
+
+/// What a container has for itself, though it shares its machine with others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    /// The host's tenants count from 1.
+    pub number: u8,
+    /// The path of the host's [image](super::FileSource::Image) that is its root.
+    pub root: String,
+    pub address: core::net::Ipv4Addr,
+    pub hostname: String,
+    pub groups: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,10 +188,12 @@ pub enum SharedUse {
     Seen { look: Look, first: Instant, last: Instant },
     /// It has told the other hosts of this change. Each such counts, and has a number of its own.
     Told { number: u64, change: SharedChange },
-    /// It has repeated in its own copy what `source` has told it.
+    /// It has repeated in its own copy what `source` has told or shown it.
     Heard { source: HostId, number: u64 },
     /// From now on its own copy has something there that one volume couldn't have.
     Diverged,
+    /// It has put all its changes there so far into the entry of a [view](crate::view) with this number.
+    Shown { number: u64 },
 }
 
 /// A change of a shared volume that other hosts can repeat.
@@ -227,6 +242,9 @@ pub enum Look {
     },
     /// Its size and its other attributes.
     Status,
-    /// That a directory's time of modification is still what it was.
-    Standstill,
+    /// A directory's time of modification.
+    #[serde(alias = "Standstill")]
+    FolderTime,
+    /// Each change, as an event.
+    Watch,
 }

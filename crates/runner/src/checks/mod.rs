@@ -14,6 +14,7 @@ mod quota;
 pub mod readiness;
 mod relays;
 pub mod room;
+mod shared_volumes;
 mod unpinned;
 pub mod unread;
 mod unseen;

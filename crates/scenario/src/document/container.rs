@@ -13,6 +13,10 @@ use super::{Located, Signal};
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Container {
+    /// What `process`, and `HOSTS/PROCESS`, may call it.
+    pub name: Option<String>,
+    /// What it has for itself, though it shares the host with other containers.
+    pub machine: Option<Machine>,
     #[serde(default)]
     pub probes: Vec<Located<Probe>>,
     /// A shell and an order's command run in it, in place of the host's first process.
@@ -56,7 +60,7 @@ pub struct Container {
     /// In a pod: the paths of the host's `files` that it doesn't get.
     #[serde(default)]
     pub without: Vec<String>,
-    /// In a pod: paths of its own, each with the host's path of the volume, or the part of one, that it has there.
+    /// Paths of its own, each with the host's path of the volume, or the part of one, that it has there.
     #[serde(default)]
     pub mounts: BTreeMap<String, String>,
     /// It can change nothing at or below these paths, down to the next mount.
@@ -68,6 +72,20 @@ pub struct Container {
     /// The paths of the host's volumes into which nothing of its image is copied.
     #[serde(default)]
     pub nocopy: Vec<String>,
+}
+
+/// The host has the container's root as `/.containers/NAME`, and lays its `files` below that path into it.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    pub image: Located<String>,
+    /// It has its own ports there, and its own loopback.
+    pub address: Located<super::values::Address>,
+    /// The container's name by default.
+    pub hostname: Option<String>,
+    /// Its supplementary groups.
+    #[serde(default)]
+    pub groups: Vec<u32>,
 }
 
 /// Each range has its first and its last port.

@@ -372,7 +372,7 @@ impl FromStr for Nodes {
 }
 
 /// An address that a host can have.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Address(pub Ipv4Addr);
 
 impl Address {

@@ -248,8 +248,14 @@ pub fn matching<'a>(
     wanted: Option<&'a Located<String>>,
 ) -> impl Iterator<Item = u32> + 'a {
     let is_wanted = move |place: u32, process: &Process| {
-        wanted
-            .is_none_or(|wanted| wanted.value == file_name(process) || wanted.parse() == Ok(place))
+        wanted.is_none_or(|wanted| {
+            wanted.value == file_name(process)
+                || process
+                    .container
+                    .as_ref()
+                    .is_some_and(|own| own.name.as_ref() == Some(&wanted.value))
+                || wanted.parse() == Ok(place)
+        })
     };
     (0..)
         .zip(processes)

@@ -134,7 +134,7 @@ pub fn spare_addresses(
     if movers.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let secondary = document.hosts.0.iter().filter_map(|(_, host)| host.secondary_ip_addr.as_ref());
+    let secondary = document.hosts.0.iter().flat_map(|(_, host)| host.further_addresses());
     let primary = hosts.all.iter().map(|host| host.address);
     let mut taken = BTreeSet::from_iter(primary.chain(secondary.map(|given| given.0)));
     // Every host gets some, so that a host's own stay the same when other faults are left out.

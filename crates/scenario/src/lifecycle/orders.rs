@@ -47,7 +47,7 @@ pub fn roster(document: &Document) -> String {
             let written = json!(process);
             let mut keys = Value::from_iter(PROCESS_KEYS.map(|key| (key, written[key].clone())));
             keys["execution"] = json!(document.execution(host, process));
-            keys["container"] = json!((written["container"]["main"] == true).then(|| json!({ "main": true })));
+            keys["container"] = json!(process.container.as_ref().filter(|own| own.main == Some(true) || own.name.is_some()).map(|own| json!({ "main": own.main, "name": own.name })));
             keys
         });
         let processes = Vec::from_iter(processes);

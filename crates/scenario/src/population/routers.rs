@@ -67,8 +67,7 @@ impl Document {
 impl Hosts {
     /// Every other host has its address, its NAT and its draws by now.
     pub(super) fn put_behind_routers(&mut self, document: &Document) {
-        let secondary =
-            document.hosts.0.iter().filter_map(|(_, host)| host.secondary_ip_addr.as_ref());
+        let secondary = document.hosts.0.iter().flat_map(|(_, host)| host.further_addresses());
         let primary = self.all.iter().map(|host| host.address);
         let mut taken = BTreeSet::from_iter(primary.chain(secondary.map(|given| given.0)));
         for (key, entry) in &document.hosts.0 {

@@ -322,6 +322,11 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Shared { path, change, .. } => {
                 write!(f, "change of the shared {}: {change:?}", path.escape_ascii())
             }
+            Notice::View { bytes, .. } => {
+                write!(f, "{} bytes of a view of shared files", bytes.len())
+            }
+            Notice::Follow(true) => write!(f, "a reader wants views of shared files"),
+            Notice::Follow(false) => write!(f, "a reader wants no more views of shared files"),
             Notice::EndRun { at, .. } => write!(f, "the run ends at {at}"),
         }
     }

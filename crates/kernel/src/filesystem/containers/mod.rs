@@ -4,6 +4,8 @@
 //! and a container's tree only *borrows* them: it has an entry for each, and is not its parent. So power cuts and
 //! the disk's faults find a volume in one place, however many containers have it. A mount inside a borrowed
 //! directory gets no entry, since other containers would see that. Only this container's paths cross into it.
+//!
+//! A tenant's root is a mount of the host's own tree, and so outlasts restarts. All that it borrows is of the second kind.
 
 pub(super) mod renewal;
 
@@ -49,7 +51,9 @@ pub fn prepare(kernel: &mut Kernel, place: u32) {
     discard(kernel, place);
     // All numbers of a tree follow from that of its root, and no two living files may share one.
     let number = kernel.plan.is_pod.then(|| names::next_number(&mut kernel.filesystem));
-    let root = number.map_or(of_host.clone(), |number| mounts::bare_root(kernel, number));
+    let tenants = container.tenant.as_ref().and_then(|tenant| find(kernel, &of_host, &tenant.root));
+    let root = number.map(|number| mounts::bare_root(kernel, number));
+    let root = root.or(tenants).unwrap_or(of_host.clone());
     let (borrowed, read_only, writable) = (vec![], vec![], vec![working_directory.clone()]);
     let files = ContainerFiles { root: root.clone(), borrowed, read_only, writable };
     kernel.filesystem.containers.insert(place, files);
@@ -57,6 +61,10 @@ pub fn prepare(kernel: &mut Kernel, place: u32) {
     if number.is_some() {
         builder.borrow_standard_mounts(working_directory);
         builder.lay_all(&container);
+    } else {
+        for (path, source) in &container.mounts {
+            builder.lay(path, Layer::Mount(source.clone()));
+        }
     }
     builder.restrict(&container);
     renewal::renew(kernel, place, &container.renewed);
@@ -86,7 +94,7 @@ fn make_working_directory(kernel: &mut Kernel, root: &Dentry, place: u32) {
 
 /// Throws away what the container at `place` has written outside its volumes.
 pub(super) fn discard(kernel: &mut Kernel, place: u32) {
-    let own = kernel.filesystem.own_root(place).map(own_descendants).unwrap_or_default();
+    let own = kernel.filesystem.own_tree(place).map(own_descendants).unwrap_or_default();
     persistence::discard(kernel, own);
     kernel.filesystem.containers.remove(&place);
 }
@@ -171,7 +179,8 @@ impl Builder<'_> {
 
     fn borrow(&mut self, file: Dentry, path: &str) {
         let (dir, name) = self.mount_point(path);
-        match (self.is_in_own_tree(path), dir.child(self.kernel, &name)) {
+        match (self.kernel.plan.is_pod && self.is_in_own_tree(path), dir.child(self.kernel, &name))
+        {
             (true, _) => dir.cover_origin(&name, file.clone()),
             // It has come with the directory.
             (false, Ok(Some(there))) if there.is_same_file(&file) && !file.is_mount_root() => {
@@ -207,6 +216,14 @@ fn find_or_make(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentry {
     })
 }
 
+/// A command that comes from outside has a tenant's root even while that isn't running.
+pub(super) fn prepare_for_visitor(kernel: &mut Kernel, place: u32) {
+    if kernel.plan.tenant_at(place).is_some() && !kernel.filesystem.containers.contains_key(&place)
+    {
+        prepare(kernel, place);
+    }
+}
+
 impl Filesystem {
     /// Returns the root of the container at `place`, unless that is the host's.
     pub(super) fn own_root(&self, place: u32) -> Option<&Dentry> {
@@ -214,11 +231,16 @@ impl Filesystem {
         Some(&self.containers.get(&place)?.root).filter(|root| !root.is_same_file(of_host))
     }
 
+    /// The same, unless that is a part of the host's tree.
+    fn own_tree(&self, place: u32) -> Option<&Dentry> {
+        self.own_root(place).filter(|root| root.parent().is_none())
+    }
+
     /// Returns the root of the container at `main`, and then the others from the last to the first.
     fn own_roots(&self, main: usize) -> impl Iterator<Item = &Dentry> {
         let others =
             self.containers.keys().rev().copied().filter(move |&place| place as usize != main);
-        [main as u32].into_iter().chain(others).filter_map(|place| self.own_root(place))
+        [main as u32].into_iter().chain(others).filter_map(|place| self.own_tree(place))
     }
 
     pub(super) fn all_roots(&self) -> Vec<Dentry> {
@@ -282,7 +304,15 @@ impl Dentry {
     /// Returns its [path](Self::path) in the caller's container.
     pub fn callers_path(&self, kernel: &Kernel) -> Vec<u8> {
         let own = kernel.filesystem.borrowed_path(&kernel.fs_context().root, self);
-        own.unwrap_or_else(|| self.path())
+        let tenants = kernel.tenant().map(|tenant| tenant.root.as_bytes());
+        own.unwrap_or_else(|| {
+            let path = self.path();
+            match tenants.and_then(|root| path.strip_prefix(root)) {
+                Some([]) => b"/".into(),
+                Some(rest @ [b'/', ..]) => rest.into(),
+                _ => path,
+            }
+        })
     }
 
     /// False if `dir` has only borrowed it.

@@ -42,7 +42,9 @@ use writeback::Flusher;
 
 pub(super) use blocks::Blocks;
 pub(super) use cut::cut_power;
-pub(super) use journal::{Transactions, commit_apart, commit_path, may_lose_name, oldest_step};
+pub(super) use journal::{
+    Transactions, commit, commit_apart, commit_path, may_lose_name, oldest_step,
+};
 pub use submitted::Submitted;
 
 /// Every offset that a file can have.

@@ -1,12 +1,13 @@
 //! Hosts share no files, so each has a copy of a volume that containers share. The copies are as good as the
-//! volume until a host looks at what another has changed, before it has [heard](super::mirror) of that. This records
+//! volume until a host looks at what another has changed, before it has [heard](super::mirror) of that or got a [view](views) of it. This records
 //! what the verdict needs to tell so.
 
-mod folder_times;
 mod journal_order;
 mod laying;
+pub mod views;
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::HostId;
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::container::{Look, SharedChange, SharedUse};
 
@@ -34,7 +35,7 @@ pub struct Sharing {
     renamed: BTreeSet<SharedPath>,
     /// The paths of which the host has told or heard, and for each whether another host has appended to it.
     agreed: BTreeMap<SharedPath, bool>,
-    folder_times: folder_times::FolderTimes,
+    views: views::Views,
     order: journal_order::Order,
     laid: laying::Laid,
 }
@@ -125,12 +126,16 @@ fn tell(kernel: &mut Kernel, path: Option<SharedPath>, what: SharedChange, bytes
 
 /// Returns the change's number, unless the host may tell no more of `path`.
 fn send(kernel: &mut Kernel, path: &SharedPath, what: SharedChange, bytes: &[u8]) -> Option<u64> {
-    let volume = kernel.plan.files[path.0 as usize].shared.as_deref().unwrap_or_default();
-    let whole = [volume.as_bytes(), &path.1].concat();
+    let whole = with_volume(kernel, path);
     let may_tell = uses(kernel, path.clone()).told < MAX_TOLD && whole.len() <= NOTICE_BYTES;
     let number = may_tell.then(|| kernel.tell_sharers(&whole, what, bytes))??;
     uses(kernel, path.clone()).told += 1;
     Some(number)
+}
+
+fn with_volume(kernel: &Kernel, (place, path): &SharedPath) -> Vec<u8> {
+    let volume = kernel.plan.files[*place as usize].shared.as_deref().unwrap_or_default();
+    [volume.as_bytes(), path].concat()
 }
 
 /// No power cut will undo in this copy the change of `file` that the others have just been told of. A regular file
@@ -160,6 +165,7 @@ pub(super) fn record_loss<T>(kernel: &mut Kernel, loss: impl FnOnce(&mut Kernel)
     let agreed = kernel.filesystem.mounts.sharing.iter().flat_map(|it| it.agreed.keys());
     let before = Vec::from_iter(agreed.filter_map(|it| Some((it.clone(), state(kernel, it)?))));
     let result = loss(kernel);
+    views::on_loss(kernel);
     for (path, (old_mode, old_owner, old_size)) in before {
         let after = state(kernel, &path);
         let (mode, owner, size) = after.unwrap_or((old_mode, old_owner, 0));
@@ -175,10 +181,22 @@ pub(super) fn record_loss<T>(kernel: &mut Kernel, loss: impl FnOnce(&mut Kernel)
     result
 }
 
-/// Later looks at `path`, and at its directory's list, are recorded apart from those so far.
-pub(super) fn on_heard(kernel: &mut Kernel, path: SharedPath, heard: SharedUse, is_append: bool) {
-    record(kernel, &path, heard);
+/// This copy has repeated the change that `source` has told under this `number`.
+pub(super) fn on_heard(
+    kernel: &mut Kernel,
+    path: SharedPath,
+    (source, number): (HostId, u64),
+    is_append: bool,
+) {
+    views::on_told(kernel, &path, source);
     *sharing(kernel).agreed.entry(path.clone()).or_default() |= is_append;
+    note_hearing(kernel, path, SharedUse::Heard { source, number });
+}
+
+/// Later looks at `path`, and at its directory's list, are recorded apart from those so far.
+fn note_hearing(kernel: &mut Kernel, path: SharedPath, heard: SharedUse) {
+    record(kernel, &path, heard);
+    sharing(kernel).agreed.entry(path.clone()).or_default();
     let end = path.1.iter().rposition(|&byte| byte == b'/');
     for path in end.map(|end| (path.0, path.1[..=end].into())).into_iter().chain([path]) {
         let looks = &mut uses(kernel, path.clone()).looks;
@@ -193,6 +211,7 @@ pub(super) fn on_heard(kernel: &mut Kernel, path: SharedPath, heard: SharedUse, 
 #[inline]
 pub(super) fn on_append(kernel: &mut Kernel, file: &Dentry, start: u64) {
     let Some(path) = path_of(kernel, file, &[]).filter(|_| !file.is_removed()) else { return };
+    views::on_append(kernel, &path);
     let mut piece = [0; NOTICE_BYTES];
     let is_told = (start..file.size()).step_by(NOTICE_BYTES).all(|at| {
         file.read_at(kernel.platform, at, &mut piece).is_ok_and(|length| {
@@ -232,9 +251,6 @@ pub(super) fn on_lookup(
     found: Option<&Dentry>,
     kind: Look,
 ) {
-    if found.is_none() {
-        folder_times::on_naming(kernel, dir, name);
-    }
     let path = found
         .map_or_else(|| path_of(kernel, dir, &[b"/", name]), |file| path_of(kernel, file, &[]));
     look(kernel, path, kind, kernel.now);
@@ -242,9 +258,9 @@ pub(super) fn on_lookup(
 
 /// `events` are inotify's.
 pub(super) fn on_watch(kernel: &mut Kernel, file: &Dentry, events: u32) {
-    look(kernel, contents_of(kernel, file), Look::Whole, Instant::NEVER);
+    look(kernel, contents_of(kernel, file), Look::Watch, Instant::NEVER);
     if file.is_dir() && events & (IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE) != 0 {
-        look(kernel, path_of(kernel, file, &[b"//"]), Look::Whole, Instant::NEVER);
+        look(kernel, path_of(kernel, file, &[b"//"]), Look::Watch, Instant::NEVER);
     }
 }
 
@@ -259,7 +275,7 @@ pub(super) fn on_open(kernel: &mut Kernel, file: &Dentry, flags: u32) {
 pub fn on_status(kernel: &mut Kernel, file: &Dentry) {
     let Some(path) = path_of(kernel, file, &[]) else { return };
     if file.is_dir() {
-        folder_times::on_status(kernel, &path, file);
+        look(kernel, contents_of(kernel, file), Look::FolderTime, kernel.now);
     }
     look(kernel, Some(path), Look::Status, kernel.now);
 }
@@ -290,6 +306,7 @@ pub(super) fn on_event(kernel: &mut Kernel, file: &Dentry, event: u32) {
 pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
     laying::on_change(kernel, file);
     let Some(path) = path_of(kernel, file, &[]) else { return };
+    views::on_write(kernel, &path);
     if !core::mem::take(&mut uses(kernel, path.clone()).is_appending) {
         change(kernel, Some(path), SharedUse::Changed);
     }
@@ -341,21 +358,24 @@ pub(super) fn on_entry(
     let is_empty_file = file.kind() == S_IFREG && file.size() == 0 && file.links() == 1;
     if event == IN_CREATE && (file.is_dir() || is_empty_file) {
         let made = SharedChange::Made { mode: file.mode(), owner: file.owner() };
-        // As on a file server. The others go on to use a directory, and would all miss its loss.
-        if let Some(path) =
-            path.filter(|it| tell(kernel, Some(it.clone()), made, b"") && file.is_dir())
-        {
-            journal_order::on_told(kernel, path, file, true);
+        if tell(kernel, path.clone(), made, b"") {
+            // As on a file server. The others go on to use a directory, and would all miss its loss.
+            if let Some(path) = path.filter(|_| file.is_dir()) {
+                journal_order::on_told(kernel, path, file, true);
+            }
+            return;
         }
     } else {
         change(kernel, path, SharedUse::Named);
-        folder_times::tell(kernel, dir);
+    }
+    // The others move the folder's time, at least.
+    if let Some(list) = contents_of(kernel, dir) {
+        kernel.tell_sharers(&with_volume(kernel, &list), SharedChange::Appended, b"");
     }
 }
 
 /// No process is left, so nothing is held any longer.
 pub(super) fn record_looks(kernel: &mut Kernel) {
-    folder_times::record_all(kernel);
     let all = kernel.filesystem.mounts.sharing.as_mut().map(|it| core::mem::take(&mut it.uses));
     for (path, Uses { looks, .. }) in all.into_iter().flatten() {
         for (look, (first, last)) in looks {
@@ -364,6 +384,7 @@ pub(super) fn record_looks(kernel: &mut Kernel) {
     }
 }
 
-fn record(kernel: &mut Kernel, (place, path): &SharedPath, usage: SharedUse) {
+fn record(kernel: &mut Kernel, whole @ (place, path): &SharedPath, usage: SharedUse) {
     kernel.record_event(Event::Shared { place: *place, path, usage });
+    views::on_use(kernel, whole, usage);
 }

@@ -7,7 +7,6 @@ use syscalls::Sysno;
 
 use crate::prelude::*;
 use crate::schedule::Call;
-use crate::task::Owner;
 
 const NEVER: u64 = 0;
 const ADMIN: u64 = 1 << CAP_SYS_ADMIN;

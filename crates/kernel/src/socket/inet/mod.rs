@@ -39,6 +39,7 @@ pub fn open(
         Protocol::Raw => kernel.network.stack.open_raw(family, number as u8),
         _ => kernel.network.stack.open(family, protocol),
     };
+    kernel.network.stack.set_tenant(id, kernel.tenant_number());
     if family == Family::V6 {
         // Only `inet_create` turns `IP_MULTICAST_ALL` on.
         kernel.network.stack.configure(kernel.now, id, |options| options.multicast_all.v4 = false);

@@ -160,8 +160,11 @@ pub fn reconcile(kernel: &mut Kernel, place: u32) {
     let creation_time = creation_time + super::sharers::start_delay(kernel);
     let ((own, plan), now) = (view(kernel, place), kernel.now);
     let (is_up, has_finished) = (own.pid().is_some(), own.phase == Phase::Finished);
-    if plan.lifecycle.after_barrier.is_none_or(|barrier| kernel.supervisor.is_open(barrier)) {
-        watch(kernel, place).created_at.get_or_insert(now + creation_time);
+    if own.container.created_at.is_none()
+        && plan.lifecycle.after_barrier.is_none_or(|barrier| kernel.supervisor.is_open(barrier))
+    {
+        let wait = super::sharers::ask_for_views(kernel, place);
+        watch(kernel, place).created_at = Some(now + creation_time.max(wait));
     }
     if !is_up || view(kernel, place).0.is_shut_down {
         // A hook is judged even if its container has been quicker.

@@ -43,8 +43,16 @@ pub fn read_all(
         };
         // This machine's own catalog says nothing about the scenario.
         if plan.has_own_root || !plan.image.is_empty() || plan.files.iter().any(is_near) {
-            let mut files = Files { view: View::planned(plan), source, listing };
-            catalogs.insert(host, files.catalog(&mut scanned)?);
+            let (of_host, mut all) = (View::planned(plan.clone()), Catalog::default());
+            let containers =
+                plan.processes.iter().filter_map(|own| own.lifecycle.container.as_ref());
+            let of_containers = containers.filter_map(|own| of_host.of_container(own, plan.is_pod));
+            for view in of_containers.chain([of_host.clone()]) {
+                let own = Files { view, source, listing }.catalog(&mut scanned)?;
+                all.declarations.extend(own.declarations);
+                all.unread = all.unread.or(own.unread);
+            }
+            catalogs.insert(host, all);
         }
     }
     Ok(catalogs)

@@ -18,7 +18,7 @@ pub struct Options {
     /// The uid that opened or accepted it.
     pub user: u32,
     /// Which of the machine's containers has it.
-    pub(crate) tenant: u8,
+    pub tenant: u8,
     /// What `shutdown` was asked for before there was a connection. Linux fails that call, and
     /// then obeys it as far as it can without telling the peer.
     pub read_shut: bool,

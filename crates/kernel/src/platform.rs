@@ -14,7 +14,7 @@ use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::shell::{Message, Reply};
 use tidelock_protocol::spill::SpilledPage;
 use tidelock_protocol::xsave;
-use tidelock_protocol::{Envelope, Instant};
+use tidelock_protocol::{Envelope, Instant, Span};
 
 use tidelock_protocol::record::Stream;
 pub use tidelock_protocol::registers::Registers;
@@ -44,6 +44,11 @@ pub trait Platform {
     /// Drops private changes, so that the pages read as their backing again. That must not be the inputs,
     /// which the platform may have copied.
     fn discard(&self, pages: Range<u64>);
+
+    /// The CPU time that this real process has had. It may decide only whether the run begins again.
+    fn real_cpu_time(&self) -> Span {
+        Span::ZERO
+    }
 
     /// The first store into each page is to be seen, in this empty address space and its forks.
     fn watch_first_stores(&self);

@@ -116,7 +116,7 @@ pub fn report_blindness() {
 
 /// All that has been missed so far has been [taken](take) and [reported](report_blindness).
 pub fn note_look() {
-    state().told_at.set(host::kernel().now());
+    state().told_at.set(host::kernel().note_look());
 }
 
 fn could_hide_limit(blind_ticks: u32) -> bool {

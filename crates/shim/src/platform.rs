@@ -9,6 +9,7 @@ use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection, SpareChunks};
 use tidelock_protocol::Envelope;
 use tidelock_protocol::Instant;
+use tidelock_protocol::Span;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
@@ -176,6 +177,11 @@ impl Platform for RealPlatform {
         // SAFETY: the pages are the guest's.
         unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
         first_stores::on_discard(&pages);
+    }
+
+    fn real_cpu_time(&self) -> Span {
+        let clock = CLOCK_THREAD_CPUTIME_ID as i32;
+        Span::from_nanos(linux::clock_ns(clock).cast_unsigned())
     }
 
     fn watch_first_stores(&self) {

@@ -3,12 +3,19 @@
 //! A machine that stalls for 50 ms, as virtual ones do, gives some process that much time and one tick. The next look at its
 //! exact clock finds the time, but not the [stretch](super::stretch) that had it. Most stretches are so short that it
 //! would leave any of them far below the limit. So a host notes when it last had a stretch of each length.
+//!
+//! A timed step has a far lower limit. Most programs have few of those, so each is timed by the exact clock, up to a ration.
 
-use tidelock_protocol::Instant;
 use tidelock_protocol::counted::{
     MAX_WORK_A_NANOSECOND, UnseenTime, WORK_LIMIT, WORK_PERIOD, start_of_period,
 };
+use tidelock_protocol::{Instant, Span};
 
+use super::stretch::TIMED_STEP_WORK;
+use crate::id::Tid;
+
+/// So many timed steps between two looks get their real calls. A poller would have a million.
+const MAX_CLOCKED_STEPS: u32 = 16;
 const LEVELS: usize = 24;
 const WORK_A_LEVEL: u64 = WORK_LIMIT.div_ceil(LEVELS as u64);
 
@@ -16,8 +23,11 @@ const WORK_A_LEVEL: u64 = WORK_LIMIT.div_ceil(LEVELS as u64);
 pub struct Exposure {
     /// For each level of work, the latest period in which a stretch was known to have done at most that much.
     periods: [Option<Instant>; LEVELS],
-    /// When a timed step last ended. Its limit is so low that any unseen time could hide it.
+    /// When a timed step last ended that is not known to have been short.
     timed_at: Option<Instant>,
+    /// The thread whose timed step began last, and the CPU time that its process had had by then.
+    clocked: Option<(Tid, Span)>,
+    clocked_steps: u32,
 }
 
 impl Exposure {
@@ -28,8 +38,30 @@ impl Exposure {
     }
 
     #[inline]
-    pub fn note_timed_step(&mut self, now: Instant) {
-        self.timed_at = Some(now);
+    pub fn begin_timed_step(&mut self, tid: Tid, cpu_time: impl FnOnce() -> Span) {
+        self.clocked = None;
+        if self.clocked_steps < MAX_CLOCKED_STEPS {
+            self.clocked_steps += 1;
+            self.clocked = Some((tid, cpu_time()));
+        }
+    }
+
+    #[inline]
+    pub fn end_timed_step(&mut self, tid: Tid, now: Instant, cpu_time: impl FnOnce() -> Span) {
+        let longest = Span::from_nanos(TIMED_STEP_WORK / MAX_WORK_A_NANOSECOND);
+        let clocked = self.clocked.take().filter(|&(owner, _)| owner == tid);
+        if clocked.is_none_or(|(_, began)| cpu_time() >= began + longest) {
+            self.timed_at = Some(now);
+        }
+    }
+
+    pub fn renew_ration(&mut self) {
+        self.clocked_steps = 0;
+    }
+
+    /// The host has new real processes, with new clocks.
+    pub fn forget_clock(&mut self) {
+        self.clocked = None;
     }
 
     pub fn could_hide_limit(&self, unseen: UnseenTime) -> bool {
@@ -43,7 +75,6 @@ impl Exposure {
 
 #[test]
 fn unseen_time_matters_only_beside_enough_seen_work_or_a_timed_step() {
-    use tidelock_protocol::Span;
     let at = |ms| Instant::ZERO + Span::from_millis(ms);
     let unseen = |since_ms, ms| UnseenTime { since: at(since_ms), most: Span::from_millis(ms) };
     let mut exposure = Exposure::default();
@@ -56,7 +87,18 @@ fn unseen_time_matters_only_beside_enough_seen_work_or_a_timed_step() {
     assert!(exposure.could_hide_limit(unseen(999, 100)));
     assert!(!exposure.could_hide_limit(unseen(1000, 300)));
 
-    exposure.note_timed_step(at(1200));
-    assert!(exposure.could_hide_limit(unseen(1200, 60)));
-    assert!(!exposure.could_hide_limit(unseen(1201, 60)));
+    // Each step has its thread at both ends, and its length.
+    let mut is_exposed_by = |now_ms, steps: &[(u32, u32, u64)]| {
+        exposure.renew_ration();
+        for &(first, last, ms) in steps {
+            exposure.begin_timed_step(Tid(first), || Span::ZERO);
+            exposure.end_timed_step(Tid(last), at(now_ms), || Span::from_millis(ms));
+        }
+        assert!(!exposure.could_hide_limit(unseen(now_ms + 1, 60)));
+        exposure.could_hide_limit(unseen(now_ms, 60))
+    };
+    assert!(!is_exposed_by(1100, &[(1, 1, 71); 16]));
+    assert!(is_exposed_by(1200, &[(1, 1, 72)]));
+    assert!(is_exposed_by(1300, &[(1, 2, 0)]));
+    assert!(is_exposed_by(1400, &[(1, 1, 0); 17]));
 }

@@ -147,6 +147,7 @@ impl Kernel {
     pub fn resume(&mut self, world: World<'static>, at: Instant) -> HostId {
         let before = self.plan.metering;
         self.adopt(world);
+        self.meter.exposure.forget_clock();
         self.meter.trusted_until = start_of_period(at, WORK_PERIOD);
         self.plan.metering = match (before, self.plan.metering) {
             (Metering::From(start), _) if start < at => before,
@@ -225,6 +226,10 @@ impl Kernel {
     #[inline]
     pub(super) fn note_clock_read(&mut self, rsp: u64) {
         let reads = self.context().pace.count_read_in_row(rsp);
+        if self.context().pace.is_timing_a_step() {
+            let (tid, platform) = (self.tid(), self.platform);
+            self.meter.exposure.begin_timed_step(tid, || platform.real_cpu_time());
+        }
         if let Some(doubling) = Doubling::begin(self.tid(), reads)
             && self.doubling().is_none()
             && !self.runs_generated_code_in_place()
@@ -297,8 +302,15 @@ impl Kernel {
     #[inline]
     pub(super) fn note_end_of_step(&mut self) {
         if self.context().pace.is_timing_a_step() {
-            self.meter.exposure.note_timed_step(self.now);
+            let (tid, platform) = (self.tid(), self.platform);
+            self.meter.exposure.end_timed_step(tid, self.now, || platform.real_cpu_time());
         }
+    }
+
+    /// Some process has looked at its exact clock, and has told of all that it found. Returns the host's time.
+    pub fn note_look(&mut self) -> Instant {
+        self.meter.exposure.renew_ration();
+        self.now
     }
 
     /// Whether a stretch or a step that has ended could have reached its limit in this time.

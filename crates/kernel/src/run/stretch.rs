@@ -22,7 +22,8 @@ struct Limit {
 const OF_STRETCH: Limit = Limit { work: WORK_LIMIT, suspicious: SUSPICIOUS_WORK };
 /// For a step that its thread is timing. A loop that sees its work take no time may set itself a hundred times
 /// as much next, so it must be caught early. It is suspected after five ticks of 4 ms.
-const OF_TIMED_STEP: Limit = Limit { work: 1 << 32, suspicious: 1_200_000_000 };
+const OF_TIMED_STEP: Limit = Limit { work: TIMED_STEP_WORK, suspicious: 1_200_000_000 };
+pub(super) const TIMED_STEP_WORK: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Default)]
 struct Count {

@@ -29,10 +29,6 @@ impl Stall {
 }
 
 impl Kernel {
-    pub fn now(&self) -> Instant {
-        self.now
-    }
-
     /// Changes whenever a guest has entered the kernel.
     pub fn progress(&self) -> Instant {
         self.scheduler.busy_until()

@@ -77,3 +77,23 @@ fn a_step_that_its_thread_times_is_counted_at_exactly_its_own_lower_limit() {
         }
     }
 }
+
+/// The second job makes no call, so no copy of its host could measure it. The replay meters its whole period.
+#[test]
+fn a_restart_among_many_hosts_is_metered_throughout_after_a_long_start() {
+    let bench = Bench::with_program("scripted_job");
+    let (first, second) = (LIMIT_TURNS / 2, LIMIT_TURNS / 100 * 102);
+    let script = format!(
+        "turns={second}; [ $(date +%S) != 00 ] || turns={first}; /scenario/scripted_job k$turns; sleep 100"
+    );
+    let scenario = format!(
+        "general: {{ stop_time: 10s }}
+hosts:
+  peer: {{ processes: [{{ path: sh, args: [-c, '{script}'], expected_final_state: running }}] }}
+  idle: {{ count: 99, processes: [{{ path: 'true' }}] }}
+faults: [{{ do: crash, host: peer, at: 1s, for: 1100ms }}]"
+    );
+    let said = bench.run(&scenario, "run", "--no-pack").expect(0).says(COUNTED).stderr;
+    assert!(!said.contains(BEGAN_AGAIN), "{said}");
+    bench.tidelock("replay run").expect(0).says("identical");
+}

@@ -226,7 +226,7 @@ impl Kernel {
         let fresh_work = self.scheduler.fresh_work();
         let may_be_idle = self.scheduler.end_call(call, number, (result, hash), is_socket);
         if self.scheduler.fresh_work() != fresh_work && !meter::is_printing(self, call) {
-            self.meter.end_stretch(self.spaces.here());
+            self.begin_new_stretch();
         }
         if self.meter.is_active()
             && let Some(is_vain) = schedule::is_vain_poll(call, number, result)

@@ -9,13 +9,14 @@
 use tidelock_protocol::counted::{
     MAX_WORK_A_NANOSECOND, UnseenTime, WORK_LIMIT, WORK_PERIOD, start_of_period,
 };
-use tidelock_protocol::{Instant, Span};
 
 use super::stretch::TIMED_STEP_WORK;
-use crate::id::Tid;
+use crate::prelude::*;
 
 /// So many timed steps between two looks get their real calls. A poller would have a million.
 const MAX_CLOCKED_STEPS: u32 = 16;
+/// The ticks of 100 ms stand for this much.
+const LONG_WORK: u64 = WORK_LIMIT / 4;
 const LEVELS: usize = 24;
 const WORK_A_LEVEL: u64 = WORK_LIMIT.div_ceil(LEVELS as u64);
 
@@ -28,6 +29,7 @@ pub struct Exposure {
     /// The thread whose timed step began last, and the CPU time that its process had had by then.
     clocked: Option<(Tid, Span)>,
     clocked_steps: u32,
+    has_had_long_stretch: bool,
 }
 
 impl Exposure {
@@ -35,6 +37,12 @@ impl Exposure {
     #[inline]
     pub fn note_stretch(&mut self, period: Instant, work: u64) {
         self.periods[((work / WORK_A_LEVEL) as usize).min(LEVELS - 1)] = Some(period);
+        self.has_had_long_stretch |= work >= LONG_WORK;
+    }
+
+    #[inline]
+    pub fn has_had_long_stretch(&self) -> bool {
+        self.has_had_long_stretch
     }
 
     #[inline]
@@ -70,6 +78,28 @@ impl Exposure {
         let seen_work = level.map_or(0, |level| (level as u64 + 1) * WORK_A_LEVEL);
         let unseen_work = unseen.most.as_nanos().saturating_mul(MAX_WORK_A_NANOSECOND);
         self.timed_at >= Some(unseen.since) || unseen_work >= WORK_LIMIT.saturating_sub(seen_work)
+    }
+}
+
+impl Kernel {
+    /// The running thread enters the kernel.
+    #[inline]
+    pub(super) fn note_end_of_step(&mut self) {
+        if self.context().pace.is_timing_a_step() {
+            let (tid, platform) = (self.tid(), self.platform);
+            self.meter.exposure.end_timed_step(tid, self.now, || platform.real_cpu_time());
+        }
+    }
+
+    /// Some process has looked at its exact clock, and has told of all that it found. Returns the host's time.
+    pub fn note_look(&mut self) -> Instant {
+        self.meter.exposure.renew_ration();
+        self.now
+    }
+
+    /// Whether a stretch or a step that has ended could have reached its limit in this time.
+    pub fn could_hide_limit(&self, unseen: UnseenTime) -> bool {
+        self.meter.exposure.could_hide_limit(unseen)
     }
 }
 

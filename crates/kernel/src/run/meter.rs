@@ -13,6 +13,7 @@
 //! - Otherwise the engine runs the host again alone, to measure the part that went unmetered. That needs its packets,
 //!   and a call since metering began, to mark the place. The count is then exact.
 //! - Failing that, the attempt begins again, with the host metered from the start of that period.
+//! - To spare a large run that, a host that has had a long stretch meters each [restart](super::restarts) of its services.
 //!
 //! A screen [runs code in place](crate::Platform::runs_code_in_place), and meters no stretch. It begins again when
 //! one has lasted as long as ordinary code takes to reach the limit.
@@ -20,8 +21,7 @@
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
 use tidelock_protocol::counted::{
-    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, UnseenTime, WORK_PERIOD, WorkQuestion,
-    start_of_period,
+    Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, WORK_PERIOD, WorkQuestion, start_of_period,
 };
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{ProcessPlan, World};
@@ -50,7 +50,7 @@ const FRAMES: usize = 3;
 pub struct Meter {
     phase: Phase,
     /// Only those that have had a tick or have been metered, so which are here depends on real time.
-    stretches: IdMap<SpaceId, Stretch>,
+    pub(super) stretches: IdMap<SpaceId, Stretch>,
     /// The latest period in which a thread was parked, and how often that was.
     parkings: (Instant, u32),
     doubling: Option<Doubling>,
@@ -58,7 +58,7 @@ pub struct Meter {
     calibrating: Option<Tid>,
     /// The ticks have bounded all work before this period, in which the host was restored. Else no snapshot is saved.
     trusted_until: Instant,
-    exposure: Exposure,
+    pub(super) exposure: Exposure,
     has_warned_of_cpu_timer: bool,
 }
 
@@ -177,7 +177,7 @@ impl Kernel {
         }
     }
 
-    fn period(&self) -> Instant {
+    pub(super) fn period(&self) -> Instant {
         start_of_period(self.now, WORK_PERIOD)
     }
 
@@ -204,7 +204,7 @@ impl Kernel {
     }
 
     /// Whether what the running thread does up to its next call belongs to a stretch.
-    fn is_in_stretch(&self) -> bool {
+    pub(super) fn is_in_stretch(&self) -> bool {
         self.execution() == Execution::Auto
     }
 
@@ -296,26 +296,6 @@ impl Kernel {
     fn note_exposure(&mut self) {
         let (period, work) = self.stretch().most_work();
         self.meter.exposure.note_stretch(period, work);
-    }
-
-    /// The running thread enters the kernel.
-    #[inline]
-    pub(super) fn note_end_of_step(&mut self) {
-        if self.context().pace.is_timing_a_step() {
-            let (tid, platform) = (self.tid(), self.platform);
-            self.meter.exposure.end_timed_step(tid, self.now, || platform.real_cpu_time());
-        }
-    }
-
-    /// Some process has looked at its exact clock, and has told of all that it found. Returns the host's time.
-    pub fn note_look(&mut self) -> Instant {
-        self.meter.exposure.renew_ration();
-        self.now
-    }
-
-    /// Whether a stretch or a step that has ended could have reached its limit in this time.
-    pub fn could_hide_limit(&self, unseen: UnseenTime) -> bool {
-        self.meter.exposure.could_hide_limit(unseen)
     }
 
     /// Some process has had unseen time that [could hide a limit](Self::could_hide_limit). Doesn't return if that could have

@@ -15,6 +15,7 @@ mod hooks;
 mod invariants;
 mod meter;
 mod prefetch;
+mod restarts;
 mod seccomp;
 mod spin;
 mod stretch;

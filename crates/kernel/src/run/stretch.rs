@@ -66,6 +66,11 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    /// One that begins now, in the period that began `since`, and is metered throughout.
+    pub fn exact(since: Instant) -> Self {
+        Self { since, unmetered: Unmetered::Measured, ..Self::default() }
+    }
+
     /// Brings it to `now`, which is in the period that began `since`.
     #[inline]
     pub fn advance(&mut self, since: Instant, now: Instant, is_step_timed: bool) {

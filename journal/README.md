@@ -71,6 +71,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Where the time goes](where-the-time-goes.md): the main job at full size on one machine, beside its limit, and what stands in the way.
 - [A large Tor network](large-tor.md): thousands of real relays and clients, and what took their memory.
 - [Thousands of real programs](many-programs.md): locks of Linux, starting hosts, and Tor, Go, Node.js and Python beside Shadow.
+- [What Tor pays beside its own work](tors-overhead.md): a profile, one page in doubt, what takes Node.js's memory, and a sweep through a small fleet.
 - [Packing](packing.md): many hosts in one real process.
 - [A replay confirms itself](packed-replays.md): packs with no second run.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.

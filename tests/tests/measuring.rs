@@ -91,7 +91,7 @@ fn a_restart_among_many_hosts_is_metered_throughout_after_a_long_start() {
 hosts:
   peer: {{ processes: [{{ path: sh, args: [-c, '{script}'], expected_final_state: running }}] }}
   idle: {{ count: 99, processes: [{{ path: 'true' }}] }}
-faults: [{{ do: crash, host: peer, at: 1s, for: 1100ms }}]"
+faults: [{{ do: crash, hosts: peer, at: 1s, for: 1100ms }}]"
     );
     let said = bench.run(&scenario, "run", "--no-pack").expect(0).says(COUNTED).stderr;
     assert!(!said.contains(BEGAN_AGAIN), "{said}");

@@ -78,13 +78,15 @@ fn a_step_that_its_thread_times_is_counted_at_exactly_its_own_lower_limit() {
     }
 }
 
-/// The second job makes no call, so no copy of its host could measure it. The replay meters its whole period.
+/// The first job takes over 100 ms on any processor. The second makes no call, so no copy of its host could measure it.
+/// The replay meters its whole period.
 #[test]
 fn a_restart_among_many_hosts_is_metered_throughout_after_a_long_start() {
     let bench = Bench::with_program("scripted_job");
-    let (first, second) = (LIMIT_TURNS / 2, LIMIT_TURNS / 100 * 102);
+    let first = format!("k{} c1 y1 ", LIMIT_TURNS / 100).repeat(30);
+    let second = format!("k{}", LIMIT_TURNS / 100 * 102);
     let script = format!(
-        "turns={second}; [ $(date +%S) != 00 ] || turns={first}; /scenario/scripted_job k$turns; sleep 100"
+        "job={second}; [ $(date +%S) != 00 ] || job=\"{first}\"; /scenario/scripted_job $job; sleep 100"
     );
     let scenario = format!(
         "general: {{ stop_time: 10s }}

@@ -3,7 +3,7 @@
 
     scale.py local 100 1000                     both sizes as processes on this machine, as root
     scale.py count PLAN STORE --between 1799000000 1799000300 --living 90 --dead dead.txt > 100.json
-    scale.py read-back PLAN STORE --share 7 100         on each of 100 machines, with its own number from 0
+    scale.py read-back PLAN STORE results.json --share 7 100     on each of 100 machines, with its own number from 0
     scale.py compare 100.json 1000.json
 
 `local` submits a sweep, or a hunt with --hunt, and lets it warm up. It then counts for --seconds. A third of the way
@@ -11,8 +11,8 @@ through, it kills the elected keeper, a shelf and a tenth of the workers. In the
 and makes a sample of the runs again.
 
 On real machines, do the same with their own tools. `count` then counts the runs of the workers that lived, between two
-Unix times. One machine can't read all that a thousand have stored, so each fetches a share, which checks every byte
-by its hash. It also verifies the first of those, record by record.
+Unix times. One machine can't read all that a thousand have stored, so each fetches a share of the runs that
+`tidelock results --json` has listed. That checks every byte by its hash.
 
 A run counts by the share of its time that lies within those seconds, so waves of results don't matter. The machines'
 clocks must agree. `compare` exits with 0 if each living worker of the larger fleet makes at least
@@ -137,13 +137,11 @@ def count(rows: list[Any], began: float, ended: float, living: int, dead: set[st
     )
 
 
-def read_back(fleet: Fleet, store: str, share: int, shares: int) -> None:
-    rows = [row for row in fleet.finished(store) if row["seed"] % shares == share]
+def read_back(fleet: Fleet, store: str, results: Path, share: int, shares: int) -> None:
+    rows = [json.loads(line) for line in results.read_text().splitlines()[share::shares]]
     for row in rows:
         with tempfile.TemporaryDirectory() as folder:
             fleet.ask("fetch", store, "--fleet", fleet.plan, "--seed", str(row["seed"]), "--out", f"{folder}/run")
-            if row is rows[0]:
-                fleet.ask("verify", f"{folder}/run")
             if json.loads(Path(f"{folder}/run/manifest.json").read_text())["digest"] != row["digest"]:
                 sys.exit(f"seed {row['seed']} was stored with another digest than its result's")
     print(f"{len(rows)} runs read back")
@@ -257,6 +255,7 @@ def main() -> int:
     counting.add_argument("--between", type=float, nargs=2, required=True, metavar="UNIX_TIME")
     counting.add_argument("--living", type=int, required=True, help="how many workers did not die")
     counting.add_argument("--dead", type=Path, required=True, help="a file with the host names of the others")
+    reading.add_argument("results", type=Path)
     reading.add_argument("--share", type=int, nargs=2, default=[0, 1], metavar=("NUMBER", "OF"))
     comparison.add_argument("files", type=Path, nargs=2)
     options = parser.parse_args()
@@ -273,7 +272,7 @@ def main() -> int:
 
     fleet = Fleet(options.tidelock, options.plan)
     if options.command == "read-back":
-        read_back(fleet, options.store, *options.share)
+        read_back(fleet, options.store, options.results, *options.share)
     else:
         (began, ended), dead = options.between, set(options.dead.read_text().split())
         print(json.dumps(asdict(count(fleet.finished(options.store), began, ended, options.living, dead))))

@@ -174,6 +174,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Kubernetes manifests and registries](kubernetes.md): a pod as a host, what is refused, and pulling with skopeo.
 - [The composer](composer.md): Antithesis's test commands, run by a guest.
 - [Where a host differs from a container](container-guards.md): stopping by name at the moment at which it matters.
+- [Do finished seeds grow in proportion?](proportion.md) 100 and 496 real machines, under faults.
 - [BBR, pacing and TCP's settings](tcp-tuning.md): beside Linux on the same paths.
 - [A container's command as process 1](namespaces-of-ids.md): ids are translated at the boundary, and adoption changes no verdict.
 - [A first reading](first-reading.md): whether a new reader can explain the code, and add a syscall to it.

@@ -196,7 +196,7 @@ fn mistakes_in_nats_and_queues() {
         ("queue: { type: fifo, limit: 1 KB }", "not a queue's limit"),
         ("queue: { type: fifo, target: 5ms }", "only CoDel"),
         ("queue: { type: fair, limit: 10 }", "follows from the bandwidth"),
-        ("congestion_control: bbr", "reno"),
+        ("congestion_control: vegas", "reno"),
     ] {
         assert_reported(&with_host(&format!("    {lines}")), 4, &[phrase]);
     }

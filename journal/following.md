@@ -23,7 +23,8 @@ The oracle is `tests/programs/courier.py`: 96 messages walk at random over 8 hos
 | UDP, the same | 48 of 48 | 31 | 0 |
 | TCP, ids of 2 bytes | 48 of 48 | 0 | 0 |
 
-The rules were tuned on these same runs. Driftnet was the unseen case: in its failing run, a cell of the stalled circuit ends at the exit relay, which read it and sent nothing like it.
+The rules were tuned on these same runs. Driftnet and Redis were unseen. In Driftnet's failing run, a cell of the stalled circuit ends at the exit relay, which read it and sent nothing like it.
+A `PUBLISH` was followed through two levels of Redis replicas to both subscribers, with the last hop unsure.
 
 What was wrong at first:
 

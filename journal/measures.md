@@ -32,3 +32,9 @@ A repeated `from` line could begin a new span, or be ignored. The former makes a
 
 A helper process would need a program in each image, and would show in the verdict. The supervisor already made the kubelet's requests itself, so both now share `Dialogue`.
 Only the lines of the metric are recorded.
+
+## Cost
+
+Four measures of the full Driftnet's 60 s (28 million calls, 15 million packets; two of output and two of links) took 7.1 to 7.6 core-s in three tries, and 3.5 to 5.2 s on 12 cores that
+were shared with a load of 550. That was a `dev` build with only `runner` and `trace` fully optimised. The floor is to decode the trace once: the release's `trace output` takes 4.6 core-s for that.
+An event's stored time is relative to the record before it, so calls and packets can't be skipped without a change of format.

@@ -303,3 +303,34 @@ fn an_accept_that_asks_for_no_address_is_named_by_the_order_of_handshakes() {
         assert_eq!(peer_of(calls[1]), text(&calls[0]["host"]), "{calls:?}");
     }
 }
+
+#[test]
+fn a_shared_edge_is_passed_like_a_nat() {
+    let scenario = r#"
+general: { stop_time: 10s }
+network:
+  graph:
+    type: gml
+    inline: |
+      graph [
+        node [ id 0 ] node [ id 1 ]
+        edge [ source 0 target 0 latency "1 ms" ] edge [ source 1 target 1 latency "1 ms" ]
+        edge [ source 0 target 1 latency "40 ms" bandwidth "200 Kbit" ]
+      ]
+hosts:
+  relay:
+    count: 4
+    network_node_id: 0..1
+    processes: [{ path: /usr/bin/python3, args: '/scenario/courier.py tcp 8 relay{(index+1)%4}', expected_final_state: running }]
+"#;
+    let bench = Bench::default();
+    bench.write("courier.py", fs::read(root().join("tests/programs/courier.py")).unwrap());
+    bench.run(scenario, "run", "--payloads").expect(0);
+    for walk in walks(&bench).values().step_by(6) {
+        let way = way_of(&follow(&bench, &walk[0], "")).unwrap();
+        assert!(way.iter().skip(1).step_by(2).all(|host| host.starts_with("edge-")), "{way:?}");
+        assert_eq!(Vec::from_iter(way.into_iter().step_by(2)), hosts_of(walk));
+    }
+    bench.tidelock("trace peers run").expect(0).says("4 hosts, 4 pairs");
+    bench.tidelock("trace syscalls run --host relay0").expect(0).says("<relay1:7000>");
+}

@@ -31,6 +31,7 @@ pub struct Fact {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every fact is an attempt")]
 pub enum Body {
     /// The sweep has this name. Its definition is the input whose hash is the sweep's, and is stored
     /// by now, with all the files that it names.

@@ -186,7 +186,7 @@ impl Gathered {
             } else {
                 self.samples.push(bytes as f64 * 8e9 / every_ns as f64);
             }
-            start = start + meter.every;
+            start += meter.every;
         }
     }
 

@@ -22,11 +22,14 @@ const CLOSE_RANGE_CLOEXEC: u64 = 4;
 const EAGAIN: u16 = 11;
 const EINPROGRESS: u16 = 115;
 
+/// From which record on a descriptor stood for which socket.
+type Meaning = (u64, Option<usize>);
+
 pub struct Descriptors {
     flows: HostFlows,
     sockets: Vec<Socket>,
-    /// By process and descriptor: from which record on it stood for which socket.
-    history: BTreeMap<(u32, i32), Vec<(u64, Option<usize>)>>,
+    /// By process and descriptor, in order.
+    history: BTreeMap<(u32, i32), Vec<Meaning>>,
     /// Whether calls that the trace shows differently may have moved data too.
     pub(crate) uses_io_uring: bool,
 }

@@ -12,7 +12,7 @@ use tidelock_protocol::{HostId, Instant};
 
 use super::Leg;
 
-/// The sizes that programs give `accept` for an address: `sockaddr_in`, `sockaddr_in6`, Go's, and `sockaddr_storage`.
+/// The usual sizes that programs give `accept` for an address: `sockaddr_in`, `sockaddr_in6`, Go's, and `sockaddr_storage`.
 const ADDRESS_ROOMS: [i32; 4] = [16, 28, 112, 128];
 /// Linux's `somaxconn`.
 const MAX_WAITING: usize = 4096;
@@ -26,6 +26,8 @@ pub(super) struct Backlog {
     sure_length: usize,
     /// How many more `accept`s may return connections that were given up as unknown.
     in_doubt: usize,
+    /// The sizes that the host's programs are known or likely to give for an address.
+    rooms: Vec<i32>,
 }
 
 struct Waiting {
@@ -37,7 +39,12 @@ struct Waiting {
 
 impl Default for Backlog {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), sure_length: MAX_WAITING, in_doubt: 0 }
+        Self {
+            waiting: VecDeque::new(),
+            sure_length: MAX_WAITING,
+            in_doubt: 0,
+            rooms: ADDRESS_ROOMS.into(),
+        }
     }
 }
 
@@ -100,13 +107,24 @@ impl Backlog {
 
     /// Returns the connection whose address has that `hash`, and the time of its first answer.
     pub fn take_by_address(&mut self, hash: Option<DataHash>) -> Option<(Leg, Instant)> {
-        let has_hash = |waiting: &Waiting| {
-            let forms = forms_of(waiting.leg.destination);
-            forms
-                .flat_map(|form| ADDRESS_ROOMS.map(|room| hash_of_accept(&form, room)))
-                .any(|own| Some(own) == hash)
+        let fits = |waiting: &Waiting, room: i32| {
+            forms_of(waiting.leg.destination).any(|form| Some(hash_of_accept(&form, room)) == hash)
         };
-        let taken = self.waiting.remove(self.waiting.iter().position(has_hash)?)?;
+        let mut place =
+            self.waiting.iter().position(|one| self.rooms.iter().any(|&room| fits(one, room)));
+        if place.is_none() {
+            // So many sizes would fit some connection by chance, so they are tried only on the one that is next in turn.
+            let ready = self
+                .waiting
+                .iter()
+                .enumerate()
+                .filter_map(|(place, one)| Some((one.last_step?.1, place)));
+            let (_, first) = ready.min()?;
+            let mut others = (16..256).chain((8..=16).map(|power| 1 << power));
+            self.rooms.push(others.find(|&room| fits(&self.waiting[first], room))?);
+            place = Some(first);
+        }
+        let taken = self.waiting.remove(place?)?;
         Some((taken.leg, taken.opened))
     }
 

@@ -104,12 +104,17 @@ fn facts() -> Vec<Fact> {
     let delete_after = Some(std::time::Duration::from_secs(6));
     let retention = Retention { version: 1, delete_after, kept: vec!["r*".into()] };
     let disagreed = Event::Disagreed { has_other_digest: true, failures: vec!["f".into()] };
+    let screen_failed = Event::ScreenFailed { digest: [7; 32], failures: vec!["f".into()] };
     let later = [
         Fact::of_sweep(sweep, Body::Continues { blob, beginning: blob }),
         Fact::of_sweep(sweep, Body::StoreDeleted(deletion)),
         Fact::of_sweep(sweep, Body::StoreCleared { inputs: vec![Released(blob)] }),
         Fact::of_fleet(Body::Retention(retention)),
         Fact::of_sweep(sweep, Body::Attempt(Attempt { run: run.clone(), id, event: disagreed })),
+        Fact::of_sweep(
+            sweep,
+            Body::Attempt(Attempt { run: run.clone(), id, event: screen_failed }),
+        ),
     ];
     of_sweep.chain(of_fleet.map(Fact::of_fleet)).chain(later).collect()
 }

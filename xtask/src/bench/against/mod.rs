@@ -1,7 +1,9 @@
 //! Times whole commands with this build and an older one, in turn, and servers natively too.
 
 mod cases;
+mod driftnets;
 mod hunts;
+mod relays;
 mod stand;
 mod translator;
 

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use xshell::{Shell, cmd};
 
 use super::super::lab::on_one_core;
-use super::super::{memory, scenarios};
+use super::super::{memory, scenarios, spins};
 use super::cases::{CLIENTS, Case, Figure, Server, fill_in};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +34,7 @@ impl Stand {
             let out = folder.path();
             shell.copy_file("bench/regions.gml", out)?;
             cmd!(shell, "bench/servers/build {out}").quiet().run()?;
+            spins::build_relays(shell, out)?;
             Ok((absolute(tidelock)?, folder))
         };
         Ok(Self { shell: shell.clone(), builds: [prepare(old)?, prepare(new)?] })
@@ -53,11 +54,12 @@ impl Stand {
     }
 
     pub fn measure(&self, case: &Case, build: Build) -> Result<f64> {
-        let option = case.new_option.filter(|_| build == Build::New).unwrap_or_default();
+        let option = if build == Build::New { case.new_option } else { case.old_option };
+        let option = option.unwrap_or_default();
         let command = || self.tidelock(build, &format!("{} {option}", case.command), case.figure);
         match case.figure {
             Figure::Wall => Ok(self.finish(&mut command()?)?.wall_s),
-            Figure::Cpu => Ok(self.finish(&mut command()?)?.cpu_s),
+            Figure::Cpu | Figure::CpuOfAll => Ok(self.finish(&mut command()?)?.cpu_s),
             Figure::SteadyCpu { from_s, until_s } => {
                 let cpu_s = |stop_s| -> Result<f64> {
                     let scenario = scenarios::stop_at(&case.scenario, Duration::from_secs(stop_s));
@@ -111,7 +113,9 @@ impl Stand {
         let (tidelock, folder) = (&self.builds[build as usize].0, self.folder(build));
         self.shell.remove_path(folder.join("out"))?;
         let mut command = match figure {
-            Figure::Wall | Figure::CpuOfHuntedSeed { .. } | Figure::Memory => Command::new("env"),
+            Figure::Wall | Figure::CpuOfAll | Figure::CpuOfHuntedSeed { .. } | Figure::Memory => {
+                Command::new("env")
+            }
             Figure::Cpu | Figure::SteadyCpu { .. } => on_one_core()?,
         };
         command.arg(tidelock).args(arguments.split_whitespace()).current_dir(folder);

@@ -74,6 +74,10 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What Tor pays beside its own work](tors-overhead.md): a profile, one page in doubt, what takes Node.js's memory, and a sweep through a small fleet.
 - [Packing](packing.md): many hosts in one real process.
 - [A replay confirms itself](packed-replays.md): packs with no second run.
+- [Packing only the hosts that are cheap to confirm](cheaper-confirmation.md): a share of the process ids for each run, and packets that stay in memory.
+- [A bound for each region](regions.md): warm turns on one worker.
+- [Clients run until a peer can reach them](peers.md): a checked bet that saves a third of the wake-ups.
+- [A trial in place of a slow first run](first-seed.md): how soon a fleet can begin.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
 - [The hot path inside a host](hot-path.md): small cuts to calls, packets and text, and what is left.

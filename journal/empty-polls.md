@@ -53,3 +53,13 @@ which about doubles a call. Python's own code is a third of its time, and each o
 
 A working relay, an idle ticket lock and a spinner that misses the cache spend their time between calls, or make none. Their bugs are about what can be proved of a loop, and stay open.
 Chaos counts every call by its handler's way, so a chaotic host remembers no poll.
+
+## With a guided shim
+
+A release, whose profile was stale, against `2d8b375`'s. Each pair shared one core at once, on a very busy machine, for two simulated seconds, once. These are the cases `relays` of `cargo xtask bench --against`.
+
+| | polls (target 0.3) | the clock (target 0.4) |
+|---|---|---|
+| C | **0.23** | **0.36** |
+| Go | 0.37 | 0.43 |
+| Python | 0.61 | 0.69 |

@@ -20,4 +20,4 @@ CPU time of a whole replay against `--no-pack`, on one worker, with both on one 
 | 5 ms | 0.76 (3 s) | 0.73 | 0.57 |
 | 12 regions | 0.65 (4 s) | 0.69 | 0.4 |
 
-The runs are short, so starting the hosts weighs much. The last two targets count on fewer wake-ups too, from a bound for each region and from bets on peers and on quiet ACKs. Those are not built.
+The runs are short, so starting the hosts weighs much. The last two targets count on fewer wake-ups too, from a bound for each region and from bets on peers and on quiet ACKs. [Regions](regions.md) has the figures with the first two.

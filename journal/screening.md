@@ -70,3 +70,11 @@ RabbitMQ has no figure, since most of its seeds outlasted the 112 s that each ro
 - A Node.js server that answers 5,000 requests took 1.8 core-s a screened seed, and 1.2 to 1.7 natively, on a busy machine.
 
 **A failing seed costs more,** since it is made twice. Half of ZooKeeper's seeds log a `NullPointerException`, so its benchmark calls that harmless. A hunt with `--known` failures that frequent gains little from a screen.
+
+### Where a forked seed's time goes
+
+Four screened seeds of the 30 Node.js hosts, forked at 2 s, took 68 core-s with their one start, on a very busy machine. By `perf`, Node.js's own code was 62%, Linux 16% within the guests, the shim 11%, and the engine and the sweep 10%.
+No function of ours had 1%, and the shim's part in bringing back the snapshot's pages had under 1% in all.
+
+So a fork gains little because little is shared: in place, the start is a small part of a seed, and the rest is the programs' own work. With no simulator at all a seed would cost 0.62 of today's, or 0.22 of `2d8b375`'s. The target of 0.27 needs
+two thirds of all that is left to go, from a flat profile. Nothing was built for it.

@@ -217,7 +217,7 @@ fn a_file_that_only_a_given_up_attempt_has_looked_at_is_no_input() {
 fn a_run_whose_packets_outgrow_the_disk_begins_again_unpacked() {
     let bench = Bench::default();
     let scenario = "
-general: { stop_time: 3 s }
+general: { stop_time: 3 s, memory_budget: 1 GiB }
 hosts:
   server: { processes: [{ path: iperf3, args: -s -1 }] }
   client: { processes: [{ path: iperf3, args: -c server -n 8M, start_time: 100 ms }] }";

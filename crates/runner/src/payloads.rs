@@ -59,7 +59,7 @@ pub fn replayed_payloads(
             snapshots: None,
         },
         Observers::default(),
-        tidelock_engine::Options { starts_early: false, ..options },
+        tidelock_engine::Options { makes_bets: false, ..options },
         None,
         watch,
     );

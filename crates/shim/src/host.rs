@@ -212,6 +212,7 @@ fn run(mut next: Next) {
             Next::Pause { next_event } => {
                 crate::tidying::before_pause();
                 mailbox::report_records(kernel().take_record_count());
+                mailbox::report_client_sockets(kernel().client_sockets());
                 yield_turn(TurnReport::PAUSED, next_event);
                 prefetch::for_turn();
                 take_command();

@@ -47,6 +47,7 @@ static SAMPLES: LazyLock<Vec<String>> = LazyLock::new(|| {
     [
         FOR_SHADOW.to_owned(),
         OTHER_KEYS.to_owned(),
+        POPULATION.to_owned(),
         with_faults(AT_RANDOM),
         with_faults(OF_OTHER_KINDS),
     ]
@@ -77,6 +78,28 @@ checks:
   - { deadline: 8 min }
   - { run: ./check 1, timeout: 3s }
   - { assertions: antithesis }
+"#;
+
+const POPULATION: &str = r#"
+parameters: { n: 4, word: "é b", stay: 20s }
+general: { stop_time: 99s, fork: { at: 9s, seed: 7 } }
+network: { graph: { type: world } }
+prepare: [{ for_each: peer0..peer1, run: "./keygen {name} {seed}" }]
+hosts:
+  peer:
+    count: {n}
+    region: { europe: 60%, japan_east: 40% }
+    own_nat: [none, symmetric]
+    ipv6: { true: 0.5, false: 50% }
+    latency: { median: 8ms, p90: 40ms, min: 1ms, max: 1s }
+    loss: { median: 1%, p99: 20% }
+    bandwidth: { 10Mbit..50Mbit: 80%, 1Gbit: 20% }
+    version: [original, v2]
+    versions: { v2: { args: "{version} {region}" } }
+    processes: [{ path: ./a, args: [{word}, "{pick:peer:2:,:{file:{name}}}"], start_time: [1s..2s, 20s] }]
+faults:
+  - { do: churn, pick: 50%..100%, online: { median: {stay}, p90: 1h }, offline: 1s..9s, leave: [crash, stop], grace: 2s, new_identity: 20% }
+  - { do: partition, every: 20s, for: 1s, hosts: { region: europe }, peers: "peer*", pick: 1 }
 "#;
 
 const OF_OTHER_KINDS: &str = "

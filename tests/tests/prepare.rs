@@ -147,3 +147,16 @@ fn a_step_that_fails_is_named_with_its_last_words() {
         assert!(!bench.path("run").exists());
     }
 }
+
+#[test]
+fn steps_run_in_the_default_image_and_hosts_with_an_image_find_their_files() {
+    let bench = Bench::default();
+    fs::create_dir_all(bench.path("root/bin")).unwrap();
+    fs::copy("/bin/busybox", bench.path("root/bin/busybox-in-image")).unwrap();
+    let scenario = "general: { stop_time: 9s }
+host_option_defaults: { image: root, user: root }
+prepare: [{ run: [/bin/busybox-in-image, sh, -c, 'echo made > key'] }]
+hosts: { peer: { processes: [{ path: /bin/busybox-in-image, args: cat /prepared/key }] } }";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "peer", "stdout"), "made\n");
+}

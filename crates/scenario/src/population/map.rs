@@ -148,6 +148,8 @@ struct Row {
     /// The last is not empty.
     cells: Vec<String>,
     start: usize,
+    /// Where semicolons separate the cells, a comma in a number is a decimal one.
+    has_decimal_commas: bool,
 }
 
 impl Row {
@@ -160,6 +162,11 @@ impl Row {
         let cell = self.cells.get(column).map_or("", String::as_str);
         if matches!(cell, "" | "-") {
             return Ok(None);
+        }
+        let may_have_thousands = cell.split_once(',').is_some_and(|(_, rest)| rest.len() == 3);
+        if may_have_thousands && !self.has_decimal_commas {
+            let message = format!("the comma of `{cell}` may mark decimals or thousands");
+            return Err(self.mistake(message, "write a decimal point, or no comma"));
         }
         let unit = if cell.ends_with(|last: char| last.is_ascii_digit()) { "ms" } else { "" };
         let time = format!("{}{unit}", cell.replace(',', ".")).parse::<Time>().map_err(|_| {
@@ -186,7 +193,11 @@ fn rows(text: &str) -> Result<Vec<Row>> {
         let mut cells = Vec::from_iter(record.iter().map(|cell| cell.trim().to_owned()));
         while cells.pop_if(|cell| cell.is_empty()).is_some() {}
         if cells.first().is_some_and(|cell| !cell.starts_with("sep=")) {
-            rows.push(Row { cells, start: record.position().map_or(0, |at| at.byte() as usize) });
+            rows.push(Row {
+                cells,
+                has_decimal_commas: separator == ';',
+                start: record.position().map_or(0, |at| at.byte() as usize),
+            });
         }
     }
     Ok(rows)

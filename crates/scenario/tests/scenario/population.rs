@@ -243,6 +243,7 @@ fn a_table_is_read_as_spreadsheets_save_it() {
     for (csv, expected) in [
         (plain.replace("80", ""), "no round trip between `europe/paris` and `new_york`"),
         (plain.replace("80", "n/a"), "pings.csv:3: `n/a`, in column 3, is no round trip"),
+        (plain.replace("80", "\"1,245\""), "may mark decimals or thousands"),
         (plain.replace("80", "80,5,1"), "decimal commas"),
         (plain.replace("\nNew York", "\nBoston"), "the first row has no place `boston`"),
         ("from,to,ms\nparis,oslo,28\n".into(), "give the places in the first row"),

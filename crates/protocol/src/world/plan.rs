@@ -188,29 +188,6 @@ impl HostPlan {
         containers.position(|own| own.as_ref().is_some_and(|own| own.is_main)).unwrap_or(0)
     }
 
-    pub fn tenant_at(&self, place: u32) -> Option<&super::container::Tenant> {
-        self.processes.get(place as usize)?.lifecycle.container.as_ref()?.tenant.as_ref()
-    }
-
-    pub fn tenants(&self) -> impl Iterator<Item = &super::container::Tenant> {
-        (0..self.processes.len() as u32).filter_map(|place| self.tenant_at(place))
-    }
-
-    /// Returns the place in `files` of the tenant's root that `path` lies below, its image, and the rest of the path.
-    pub fn tenants_root_above<'p>(&self, path: &'p str) -> Option<(usize, &str, &'p str)> {
-        self.files.iter().enumerate().find_map(|(place, file)| {
-            let FileSource::Image(image) = &file.source else { return None };
-            let rest = path.strip_prefix(&file.path).filter(|rest| rest.starts_with('/'))?;
-            Some((place, image.as_str(), rest))
-        })
-    }
-
-    /// Returns the image whose files the host has around `path`, and what that calls the place.
-    pub fn in_image(&self, path: &str) -> (String, String) {
-        let (_, image, rest) = self.tenants_root_above(path).unwrap_or((0, &self.image, path));
-        (image.into(), rest.into())
-    }
-
     pub fn has_counted_process(&self) -> bool {
         self.processes.iter().any(|process| process.execution == Execution::Counted)
     }

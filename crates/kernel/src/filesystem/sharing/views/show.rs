@@ -144,7 +144,7 @@ fn read(
     }
     let History { pieces, has_appends, has_other_writes, .. } = history(kernel, path);
     // The others may have repeated appends that a later write has undone.
-    let known = pieces.take().filter(|_| !is_replaced && !(*has_appends && *has_other_writes));
+    let known = pieces.take().filter(|_| !(is_replaced || *has_appends && *has_other_writes));
     shown.keeps_rest = known.is_some();
     let mut known = known.unwrap_or_default();
     let tail = known.last_key_value().filter(|_| !*has_other_writes);

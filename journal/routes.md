@@ -68,5 +68,6 @@ Chaos draws `new_address` only with `also: [roaming]`, since most systems are to
 | nebula | `SO_MEMINFO` |
 | BIRD's OSPF | raw sockets of any protocol |
 | FRR | next hops as objects, a BPF filter on its netlink socket, `ICMPV6_FILTER`, `RTM_GETNETCONF`, `IP_HDRINCL`, and a request to resolve a neighbour |
+| Yggdrasil 0.4.7 | hosts that don't start whole seconds apart. Otherwise their beacons coincide, both ends dial, and no link stays up |
 | `wg-quick` | `absent: ["sendmsg:RTM_NEWLINK"]`, since it first asks for the kernel's own WireGuard |
 | keepalived | packet sockets, which are still missing |

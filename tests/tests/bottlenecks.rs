@@ -1,6 +1,5 @@
 //! Edges of the graph that have a bandwidth, which all who cross them share.
 
-use serde_json::Value;
 use tidelock_tests::{Bench, edited};
 
 /// West, middle and east lie in a row, and each has a loop. Two TCP flows go east. What goes west is UDP, since
@@ -19,28 +18,24 @@ network:
       ]
 host_option_defaults: { bandwidth: 100Mbit }
 hosts:
-  sink: { count: 2, network_node_id: 2, processes: [{ path: iperf3, args: -s -1 }] }
-  source: { count: 2, network_node_id: 0, processes: [{ path: iperf3, args: '-c sink{index} -t 10 -J', start_time: 1s }] }
-  target: { network_node_id: 0, processes: [{ path: iperf3, args: -s -1 }] }
-  returner: { network_node_id: 2, processes: [{ path: iperf3, args: -c target -t 10 -J -u -b 3500K, start_time: 1s }] }
+  sink: { count: 2, network_node_id: 2, processes: [{ path: python3, args: /scenario/flow.py tcp }] }
+  source: { count: 2, network_node_id: 0, processes: [{ path: python3, args: '/scenario/flow.py tcp sink{index}', start_time: 1s }] }
+  target: { network_node_id: 0, processes: [{ path: python3, args: /scenario/flow.py udp }] }
+  returner: { network_node_id: 2, processes: [{ path: python3, args: /scenario/flow.py udp target, start_time: 1s }] }
 "#;
 
 fn run(scenario: &str) -> Bench {
     let bench = Bench::default();
+    bench.write("flow.py", include_str!("../programs/routes/flow.py"));
     bench.run(scenario, "run", "--workers 4").expect(0);
     bench.tidelock("verify run").expect(0);
     bench
 }
 
-/// The rates of the two eastward flows, and what has arrived of the westward one in each of its ten seconds, in kbit/s.
+/// The rates of the two eastward flows and of the westward one, in kbit/s.
 fn kilobits(bench: &Bench) -> [u64; 3] {
-    let received = |host, key: &str| {
-        let report: Value = bench.output("run", host, "stdout").parse().unwrap();
-        report["end"]["sum_received"][key].as_f64().unwrap() as u64
-    };
-    let [first, second] =
-        ["source0", "source1"].map(|host| received(host, "bits_per_second") / 1000);
-    [first, second, received("returner", "bytes") * 8 / 10_000]
+    ["sink0", "sink1", "target"]
+        .map(|host| bench.output("run", host, "stdout").trim().parse().unwrap())
 }
 
 /// The network of [`ROW`], in which `a` in the west pings `b` in the east five times, once a second.

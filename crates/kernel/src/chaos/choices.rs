@@ -4,10 +4,8 @@
 //! skewed. The other 44 bits stay random, and numbers that a program uses as ids still differ.
 
 use tidelock_protocol::random::Random;
-use tidelock_protocol::world::HostFault;
 
 use crate::prelude::*;
-use crate::supervisor;
 
 /// Every number up to 16 divides it.
 const MODULUS: u64 = 720_720;
@@ -15,12 +13,7 @@ const MAX_FAVOURITES: u64 = 3;
 
 /// Returns what the SDK gets in place of the random number `fair`.
 pub fn skew_choice(kernel: &mut Kernel, fair: u64) -> u64 {
-    let skews = supervisor::faults_in_force(kernel).filter_map(|fault| match fault {
-        HostFault::SkewChoices { draw } => Some(draw),
-        _ => None,
-    });
-    let Some(draw) = skews.last() else { return fair };
-    supervisor::on_target_found(kernel, HostFault::SkewChoices { draw });
+    let Some(draw) = super::meet_skew(kernel) else { return fair };
     let habit = &mut Random::new(draw.into(), "", "skew of choices");
     let (fair_one_in, favourites) = (2 << habit.below(3), 1 + habit.below(MAX_FAVOURITES));
     // Some choices stay fair, so a program that draws until it gets another thing comes to an end.

@@ -106,6 +106,23 @@ fn strike(kernel: &mut Kernel, at: Instant, strike: Strike) {
     }
 }
 
+/// When the calling process was last started, unless that was its first start.
+fn restarted_at(kernel: &mut Kernel) -> Option<Instant> {
+    let origin = kernel.process().origin;
+    supervisor::restarted_at(kernel, origin)
+}
+
+/// Returns the `draw` of the newest skew of choices that is in force, which has thereby met its target.
+fn meet_skew(kernel: &mut Kernel) -> Option<u32> {
+    let draws = supervisor::faults_in_force(kernel).filter_map(|fault| match fault {
+        HostFault::SkewChoices { draw } => Some(draw),
+        _ => None,
+    });
+    let draw = draws.last()?;
+    supervisor::on_target_found(kernel, HostFault::SkewChoices { draw });
+    Some(draw)
+}
+
 /// When a notice that is sent now reaches `target`.
 fn arrival_at(kernel: &Kernel, target: HostId) -> Instant {
     kernel.now + supervisor::notice::latency_to(kernel, target)

@@ -10,7 +10,6 @@ use tidelock_protocol::world::strike::{Phase, Site};
 use super::Chaos;
 use super::rarity::Role;
 use crate::prelude::*;
-use crate::supervisor;
 
 /// For this long after a restart, a process is taken to be recovering.
 const RECOVERY: Span = Span::from_secs(1);
@@ -71,8 +70,7 @@ impl Counter {
 
 /// Returns when the calling process was started again, if it is still recovering.
 pub fn recovering_since(kernel: &mut Kernel) -> Option<Instant> {
-    let origin = kernel.process().origin;
-    supervisor::restarted_at(kernel, origin).filter(|&at| kernel.now < at + RECOVERY)
+    super::restarted_at(kernel).filter(|&at| kernel.now < at + RECOVERY)
 }
 
 /// The calling thread passes `site`, whose newest call is `call`.

@@ -164,7 +164,7 @@ impl Outages {
         let round = Round { victims, aiming: start..start, outage: shape.length, end };
         for (host, rank, part) in parts {
             let rule = part.rule(dealer, &round);
-            dealer.add(host, Rule { rank, ..rule });
+            dealer.add_with_grace(host, Rule { rank, ..rule });
         }
         Some(round).filter(|_| start < time.end)
     }

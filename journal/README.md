@@ -96,6 +96,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A bug that is rare on purpose](driftnet.md): the design of Driftnet's stall.
 - [Chaos](chaos.md): the delays and failures that make rare orders of events common.
 - [More failures for chaos](chaos-failures.md): presets, overlaps and damage, what they find, and what they cost.
+- [Long outages, and failures during recovery](wider-seeds.md): finding a group's hub, the steps of a start, and a target that was missed.
 - [The search, and the check of a fix](search.md): why a hunt tries fresh seeds.
 - [Seeds that share their start](forks.md): how a run changes its seed, and how its beginning is stored once.
 - [What forks and branches share](what-forks-share.md): which fork is advised, which is refused, and why a branch reseeds.

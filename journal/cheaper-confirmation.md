@@ -38,7 +38,7 @@ A sweep of 32 seeds of 20 s in one process, twice each:
 The last takes 0.93 and 0.89 of `2d8b375`'s CPU, but left over a third of the processors idle. So the rule stays. The likely cause, by the code alone: the last seven jobs are made unpacked, and must then wait for
 the others' ids. The next attempt should keep those packed too.
 
-**Not measured:** the main job itself, with 32 workers.
+**Not measured:** the main job itself, with 32 workers. The quiet machine lacked etcd.
 
 ## Workers that stayed idle
 

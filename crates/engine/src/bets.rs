@@ -23,6 +23,8 @@ const HOSTS_PER_REGION: usize = 32;
 pub struct Bets {
     has_regions: bool,
     has_peers: bool,
+    /// Whether any client has been given a longer turn.
+    has_extended_turn: AtomicBool,
     /// Whether some host has had a packet from a stranger, although it had peers.
     is_unwise: AtomicBool,
 }
@@ -44,7 +46,8 @@ impl Bets {
             .flatten();
         let has_peers =
             may_bet && options.bets_on_peers && (options.is_disturbed || is_calm(world));
-        (Self { has_regions: regions.is_some(), has_peers, is_unwise: false.into() }, regions)
+        let (has_extended_turn, is_unwise) = Default::default();
+        (Self { has_regions: regions.is_some(), has_peers, has_extended_turn, is_unwise }, regions)
     }
 
     /// Whether the run makes any, so that it must note what each host has reached.
@@ -54,6 +57,12 @@ impl Bets {
 
     pub fn follows_peers(&self) -> bool {
         self.has_peers && !self.is_unwise.load(Relaxed)
+    }
+
+    pub fn note_extended_turn(&self) {
+        if !self.has_extended_turn.load(Relaxed) {
+            self.has_extended_turn.store(true, Relaxed);
+        }
     }
 
     pub fn stop_following_peers(&self) {
@@ -68,8 +77,9 @@ impl Bets {
 
     /// Returns what to report of an `error`. It may come from a turn that the true run doesn't have.
     pub fn doubt(&self, error: Error) -> Error {
+        let is_any_ahead = self.has_regions || self.has_extended_turn.load(Relaxed);
         match error {
-            Error::Guest(_) | Error::Input(_) if self.are_made() => Change::RunNoHostAhead.into(),
+            Error::Guest(_) | Error::Input(_) if is_any_ahead => Change::RunNoHostAhead.into(),
             _ => error,
         }
     }

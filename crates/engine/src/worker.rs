@@ -301,6 +301,7 @@ impl<'a> Worker<'a> {
                 && horizon > turn.lone_horizon
             {
                 (turn.horizon, turn.lone_horizon, *trusted_peer) = (horizon, horizon, newest);
+                state.bets.note_extended_turn();
             }
         }
     }

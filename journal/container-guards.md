@@ -5,7 +5,7 @@
 | difference | chosen | passed over |
 |---|---|---|
 | A shared volume | Each host records when it first changed each path, and between which times it looked there. The verdict stops the run as of the first look that missed a change | Stopping at any write, which ends every system with a common folder of logs. Notices of changes, which miss two hosts that take one lock within the latency. Really sharing files, which breaks the rule that only packets join hosts |
-| A limit on memory | A stop once the container has written to more. First stores are trapped, in chunks of a 4096th of the limit. What is shared counts once, and stacks and tmpfs don't count | Killing there, though chunks overstate. Counting allocations, which stopped JVMs and preforking servers. Asking the real machine, which is not deterministic. Counting pages that aren't zero, which misses a buffer of zeros |
+| A limit on memory | A stop once the container has written to more, or a kill if the pages of one process that hold data, or whose own stores were seen, come within a 64th of it. First stores are trapped, in chunks of a 4096th of the limit. What is shared counts once, and stacks and tmpfs don't count | Killing there, though chunks overstate. Counting allocations, which stopped JVMs and preforking servers. Asking the real machine, which is not deterministic. Counting pages that aren't zero, which misses a buffer of zeros |
 | Separate networks | A stop if two such hosts have sent to each other | A partition, which counts as a fault, and which a correct system never meets |
 | A NetworkPolicy | The importer works out the open ports for each pair of workloads, and the client's host stops at a TCP connection or a datagram beyond them, unless that answers one | Dropping packets, which needs connection tracking |
 | Capabilities, `ulimits` | Exact, with the runtimes' default set, which was recalled and not read | |

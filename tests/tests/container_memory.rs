@@ -69,11 +69,27 @@ fn every_way_to_fill_memory_counts() {
         "a = fill(new(40), 40); os.fork() or time.sleep(9); fill(a, 40)",
         "a = new(40, mmap.MAP_SHARED); together(lambda: fill(a, 40)); fill(new(40), 40)",
         "a = fill(new(40), 40); b = new(1); a.resize(900 << 20); fill(new(40), 40)",
-        "open('/dev/zero', 'rb', 0).readinto(new(70))",
-        "new(70, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)",
     ] {
         python(script).expect(3).says("MemoryLimit");
     }
+}
+
+#[test]
+fn a_process_that_surely_fills_the_limit_is_killed() {
+    for script in [
+        "leak = []\nwhile True: leak.append(b'x' * 100_000); time.sleep(0.01)",
+        "open('/dev/zero', 'rb', 0).readinto(new(70))",
+        "new(70, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)",
+    ] {
+        let ended = python(script).expect(1);
+        assert!(!ended.stderr.contains("could not be decided"), "{ended:?}");
+        ended.says("killed by signal 9").says("it has broken its `memory_limit`");
+    }
+    let bench = Bench::default();
+    let script = "dd if=/dev/zero of=/dev/null bs=200M count=1; echo status $?";
+    run(&bench, "64 MiB", &["/bin/sh", "-c", script]).expect(1).says("has broken its");
+    bench.tidelock("trace output run").says("status 137");
+    bench.tidelock("replay run --no-fast-path").expect(0).says("identical");
 }
 
 #[test]
@@ -105,7 +121,7 @@ second = filled(120)
             "second.close(); first[4096::8192] = b'y' * 25600; assert first[-8192::4096] == b'\\0y'",
         ),
         (3, "first[100 << 20::8192] = bytes(12800)"),
-        (3, "open('/dev/zero', 'rb', 0).readinto(memoryview(first)[100 << 20:])"),
+        (1, "open('/dev/zero', 'rb', 0).readinto(memoryview(first)[100 << 20:])"),
         (3, "first.resize(400 << 20); first[100 << 20:200 << 20:8192] = bytes(12800)"),
         (
             3,

@@ -116,6 +116,8 @@ pub trait Hooks {
 
     /// The caller's address space is about to grow to so many committed bytes.
     fn on_memory_growth(&mut self, bytes: u64);
+    /// The caller alone has written all the `bytes` that its container may have.
+    fn on_full_container(&mut self, bytes: u64);
 
     /// If not, the next two needn't be asked.
     fn may_cut_transfers(&self) -> bool;

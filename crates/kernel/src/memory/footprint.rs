@@ -3,7 +3,7 @@
 //! Only the real machine knows which pages are resident. So committed memory is really read-only until a first
 //! store, which opens the chunk around it and counts that. After a fork both sides begin again, and what neither
 //! has stored into since counts once. That is never less than Linux's count, so a run is exact until it passes the
-//! limit, and stops there.
+//! limit. There the caller is killed if it alone is sure to have filled that, and otherwise the run stops.
 
 use core::cell::{Cell, RefCell};
 use core::ops::Range;
@@ -21,6 +21,9 @@ const MAX_CHUNKS: u64 = 4096;
 /// A hole in a written run takes two real mappings too. So with this many runs, one that is smaller than a
 /// chunk closes the part of its run in that chunk, and counts again with the next store there.
 const MAX_RUNS: usize = 8192;
+
+/// Linux also charges stacks, page tables and its own objects, so a process that lacks only this part of its limit has reached it.
+const OVERHEAD_SHARE: u64 = 64;
 
 /// Stands for one address space between two of its forks. Shared memory has none.
 type Writer = Option<u64>;
@@ -42,6 +45,8 @@ pub(super) struct Footprint {
     /// A copy of the mappings that count, since a handler reaches the caller's memory without their list.
     views: RefCell<RangeMap<u64, Mapping>>,
     written: RefCell<RangeMap<u64, Writer>>,
+    /// The pages of `written` whose own stores were seen, and not only their chunk's.
+    stored: RefCell<RangeSet<u64>>,
     /// The parts of `written` that are closed for want of real mappings, and in those the pages that are gone.
     shut: RefCell<RangeSet<u64>>,
     holes: RefCell<RangeSet<u64>>,
@@ -83,7 +88,7 @@ pub fn footprint_bytes(kernel: &Kernel, place: u32) -> u64 {
     bytes_in(private.values().flat_map(RangeSet::iter)) + shared.values().sum::<u64>()
 }
 
-/// Stops the run if the caller's stores have taken its container past its limit.
+/// Kills the caller, or stops the run, if its stores have taken its container past its limit.
 pub(super) fn guard(kernel: &mut Kernel) {
     let own = kernel.spaces.memory_here().footprint();
     let Some(own) = own.filter(|own| own.uncounted_bytes.get() > 0) else { return };
@@ -91,6 +96,14 @@ pub(super) fn guard(kernel: &mut Kernel) {
     let room = kernel.footprints.room.get(&place).unwrap_or(&0).checked_sub(added);
     match room.or_else(|| limit.checked_sub(footprint_bytes(kernel, place))) {
         Some(room) => _ = kernel.footprints.room.insert(place, room),
+        None if kernel
+            .spaces
+            .memory_here()
+            .footprint()
+            .is_some_and(|own| own.is_full(kernel.platform)) =>
+        {
+            kernel.on_full_container(limit);
+        }
         None => {
             let text = format!("a container has used more than its {} MiB", limit >> 20);
             kernel.stop("MemoryLimit", &text);
@@ -108,6 +121,15 @@ impl Footprint {
             - bytes_in(self.holes.borrow().iter())
     }
 
+    /// Whether the private pages that are sure to be resident reach the limit. This is the present address space.
+    fn is_full(&self, platform: &dyn Platform) -> bool {
+        let (written, stored) = (self.written.borrow(), self.stored.borrow());
+        let runs = written.iter().filter(|(_, writer)| writer.is_some());
+        let pages = runs.flat_map(|(run, _)| run.clone().step_by(PAGE_BYTES as usize));
+        let sure = pages.filter(|page| stored.contains(page) || platform.has_data(*page));
+        sure.count() as u64 * PAGE_BYTES >= self.limit_bytes - self.limit_bytes / OVERHEAD_SHARE
+    }
+
     /// `mapping`, or nothing, is at `pages` from now on.
     pub(super) fn replace(&self, pages: &Range<u64>, mapping: Option<&Mapping>) {
         match mapping.filter(|mapping| mapping.counts_when_written()) {
@@ -123,6 +145,7 @@ impl Footprint {
     /// The contents of `pages` are gone.
     pub(super) fn forget(&self, pages: Range<u64>) {
         self.written.borrow_mut().remove(pages.clone());
+        self.stored.borrow_mut().remove(pages.clone());
         self.reopen(pages.clone());
         self.unsettled.borrow_mut().insert(pages);
     }
@@ -143,6 +166,7 @@ impl Footprint {
                 false => part.end = part.end.min(gap.start),
             }
         }
+        self.stored.borrow_mut().remove(pages.clone());
         self.shut.borrow_mut().insert(part.clone());
         self.holes.borrow_mut().insert(pages);
         self.reopen_code(&part);
@@ -231,6 +255,7 @@ impl Footprint {
             if wanted.is_empty() || self.closed_within(&wanted, view).is_empty() {
                 continue;
             }
+            self.stored.borrow_mut().insert(aligned(&wanted, PAGE_BYTES));
             for part in self.closed_within(&overlap(&backed, &chunks), view) {
                 platform.protect(part.clone(), view.real_protection(platform));
                 self.uncounted_bytes.update(|bytes| bytes + (part.end - part.start));

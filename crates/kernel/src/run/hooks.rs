@@ -163,6 +163,10 @@ impl Hooks for Kernel {
         supervisor::on_memory_growth(self, bytes);
     }
 
+    fn on_full_container(&mut self, bytes: u64) {
+        supervisor::on_full_container(self, bytes);
+    }
+
     fn on_synchronous_write(&mut self) {
         chaos::on_synchronous_write(self);
     }

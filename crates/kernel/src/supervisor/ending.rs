@@ -107,8 +107,8 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 
 /// Records what is known in defence of the process, or against it.
 fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit) {
-    if service(kernel, place).start.over_budget.remove(&pid) {
-        super::memory::record_broken_budget(kernel, place);
+    if let Some(charge) = service(kernel, place).start.over_budget.remove(&pid) {
+        super::memory::record_broken_budget(kernel, place, charge);
         return report_failure(kernel, place, status);
     }
     // A daemon may give up before its launcher has exited.

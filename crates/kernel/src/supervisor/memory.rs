@@ -13,12 +13,28 @@ use crate::memory::{count_resident_bytes, oom_badness};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 
+/// What a process that is killed had too much of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Charge {
+    Committed,
+    Resident,
+}
+
 /// The caller's address space is about to have so many committed bytes.
 pub fn on_memory_growth(kernel: &mut Kernel, bytes: u64) {
     super::container::memory::on_growth(kernel);
     let is_limit = |(fault, _)| matches!(fault, HostFault::MemoryLimit { .. });
     if kernel.supervisor.faults.in_force().any(is_limit) {
         enforce(kernel, kernel.pid(), bytes);
+    }
+}
+
+/// The caller has surely broken its container's limit of so many `bytes`.
+pub fn on_full_container(kernel: &mut Kernel, bytes: u64) {
+    let (pid, place) = (kernel.pid(), kernel.process().origin);
+    if kernel.process().is_alive() {
+        service::service(kernel, place).start.over_budget.insert(pid, Charge::Resident);
+        kill(kernel, pid, bytes);
     }
 }
 
@@ -59,17 +75,19 @@ fn enforce(kernel: &mut Kernel, pid: Pid, bytes: u64) {
             strikes::excuse_kill(kernel, place, pid, until);
             super::wake_at(kernel, kernel.now);
         } else {
-            service::service(kernel, place).start.over_budget.insert(pid);
+            service::service(kernel, place).start.over_budget.insert(pid, Charge::Committed);
         }
         kill(kernel, pid, bytes);
     }
 }
 
-/// The caller, of the service at `place`, ends for having committed more than a lasting limit.
-pub fn record_broken_budget(kernel: &mut Kernel, place: u32) {
+/// The caller, of the service at `place`, ends for having more than a lasting limit.
+pub fn record_broken_budget(kernel: &mut Kernel, place: u32, charge: Charge) {
     let (pid, bytes) = (kernel.pid(), count_resident_bytes(kernel));
     record(kernel, place, Some(pid), Action::BreaksBudget);
-    if end_of_exceeded_limits(kernel, place, bytes) != Some(Instant::NEVER) {
+    if charge == Charge::Committed
+        && end_of_exceeded_limits(kernel, place, bytes) != Some(Instant::NEVER)
+    {
         record(kernel, place, Some(pid), Action::MayFitBudget);
     }
 }

@@ -61,7 +61,7 @@ pub use self::lines::{
     end_all_lines, note_unflushed_text, on_abandoned_line, on_file_text, on_last_line, on_output,
     on_rejoined_line, on_text, on_thread_end,
 };
-pub use self::memory::on_memory_growth;
+pub use self::memory::{on_full_container, on_memory_growth};
 pub use self::notice::receive;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
 pub use self::servers::may_write_ready_line;

@@ -65,7 +65,7 @@ pub struct Start {
     /// The worst that has happened so far.
     pub outcome: Outcome,
     /// Those that are being killed for breaking a lasting limit on their memory.
-    pub over_budget: BTreeSet<Pid>,
+    pub over_budget: BTreeMap<Pid, super::memory::Charge>,
     /// The family as it was at the latest signal.
     pub elders: Vec<Pid>,
     /// The processes that were sent the shutdown signal, and have not ended.

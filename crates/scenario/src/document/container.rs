@@ -23,7 +23,7 @@ pub struct Container {
     pub main: Option<bool>,
     /// Its command is process 1 of a new namespace of ids. It adopts orphans, and ignores signals that it doesn't handle.
     pub pid_1: Option<bool>,
-    /// Its control group shows this. The run stops with `MemoryLimit` once its processes have written to more.
+    /// Its control group shows this. A process that alone fills it is killed. If it may be broken in another way, the run stops with `MemoryLimit`.
     pub memory_limit: Option<Size>,
     /// Its control group's `cpu.max` shows this quota and this period, in microseconds. Nothing slows it down.
     pub cpu_max: Option<[u64; 2]>,

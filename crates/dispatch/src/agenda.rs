@@ -341,8 +341,16 @@ impl Agenda {
         }
     }
 
-    pub fn hold(&mut self, job: &Job) {
-        job.runs().for_each(|run| *self.held.entry(run.clone()).or_default() += 1);
+    /// The other orders that ask for the job's runs queue them again if its `order` leaves them anything to do.
+    pub fn hold(&mut self, order: OrderId, job: &Job) {
+        for run in job.runs() {
+            *self.held.entry(run.clone()).or_default() += 1;
+            for (_, lane) in self.lanes.iter_mut().filter(|(other, _)| **other != order) {
+                if lane.includes(run) && lane.again.remove(run).is_none() {
+                    lane.fresh.remove(run);
+                }
+            }
+        }
     }
 
     pub fn release(&mut self, job: &Job, now: Instant) {

@@ -290,7 +290,7 @@ impl Dispatcher {
     fn lease(&mut self, worker: WorkerId, assignment: Assignment, now: Instant) {
         self.turn += 1;
         let (turn, agenda) = (self.turn, self.agenda(assignment.sweep));
-        agenda.hold(&assignment.job);
+        agenda.hold(assignment.order, &assignment.job);
         let user = agenda.lanes.get_mut(&assignment.order).map_or_else(String::new, |lane| {
             (lane.turn, lane.moved) = (turn, Some(now));
             lane.terms.user.clone()

@@ -107,7 +107,9 @@ impl Dispatcher {
     pub fn overview(&self, now: Instant) -> Overview {
         let mut leases = BTreeMap::<_, Vec<_>>::new();
         for lease in self.leases.values() {
-            leases.entry((lease.assignment.sweep, lease.assignment.order)).or_default().push(lease);
+            for order in self.awaiting(&lease.assignment) {
+                leases.entry(order).or_default().push(lease);
+            }
         }
         let mut orders = Vec::new();
         for (&sweep, agenda) in
@@ -148,7 +150,7 @@ impl Dispatcher {
         shares.into_iter().map(|(user, share)| Share { user: user.clone(), ..share }).collect()
     }
 
-    /// Returns `None` for an order that has no run left.
+    /// The `leases` are all that have a run of the order, whichever order they are for. Returns `None` if it has no run left.
     fn order_status(
         &self,
         sweep: Hash,
@@ -158,7 +160,9 @@ impl Dispatcher {
     ) -> Option<OrderStatus> {
         let agenda = &self.agendas[&sweep];
         let (lane, is_repair) = (&agenda.lanes[&order], order == REPAIRS);
-        let running = BTreeSet::from_iter(leases.iter().flat_map(|lease| lease.runs())).len();
+        let running = leases.iter().flat_map(|lease| lease.assignment.job.runs());
+        let running =
+            BTreeSet::from_iter(running.filter(|run| is_repair || lane.includes(run))).len();
         let stuck = agenda.waiting.iter().chain(agenda.postponed.keys());
         let waiting = stuck.filter(|run| lane.includes(run)).count();
         let queued = count_distinct(lane.queued_spans().collect());

@@ -63,6 +63,24 @@ impl RunQueue {
         self.len -= 1;
     }
 
+    /// It is quick if `run` is near the front.
+    pub fn remove(&mut self, run: &RunName) {
+        let has_it = |(first, followers): &(RunName, u64)| {
+            first.branches == run.branches
+                && (first.seed..=first.seed + followers).contains(&run.seed)
+        };
+        let Some(place) = self.spans.iter().position(has_it) else { return };
+        let (first, followers) = self.spans.remove(place).expect("it has just been found");
+        let before = run.seed - first.seed;
+        if before < followers {
+            self.spans.insert(place, ((run.seed + 1).into(), followers - before - 1));
+        }
+        if before > 0 {
+            self.spans.insert(place, (first, before - 1));
+        }
+        self.len -= 1;
+    }
+
     /// Returns its pieces, each as a run and how many of the next seeds follow it.
     pub fn spans(&self) -> impl Iterator<Item = (&RunName, u64)> {
         self.spans.iter().map(|(run, followers)| (run, *followers))
@@ -98,9 +116,11 @@ fn a_queue_gives_exactly_the_seeds_that_are_not_settled() {
         let mut random = fastrand::Rng::with_seed(case);
         let mut draw =
             |count| Seeds::from_iter((0..count).map(|_| random.u64(..20).wrapping_sub(5)));
-        let (ordered, settled) = (draw(25), draw(6));
+        let (ordered, settled, taken) = (draw(25), draw(6), draw(4));
         let mut queue = RunQueue::of_seeds(&ordered.ranges(), &Vec::from_iter(settled.iter()));
-        let wanted = ordered.iter().filter(|&seed| !settled.contains(seed));
+        taken.iter().for_each(|seed| queue.remove(&seed.into()));
+        let wanted =
+            ordered.iter().filter(|&seed| !settled.contains(seed) && !taken.contains(seed));
         let wanted = Vec::from_iter(wanted.map(RunName::from));
         assert_eq!(Vec::from_iter(queue.iter()), wanted);
         for (taken, run) in wanted.iter().enumerate() {

@@ -3,6 +3,7 @@
 //! A guest that creates a file first asks whether its folder has that name, and no listing can hold the name that
 //! the next seed will draw. So when one run has missed `state.a8Xk2q` and another `state.Zr01bb`, a sweep lists
 //! the *family* `state.*`. That says which such names the folder really has, usually none, and nothing of the rest.
+//! A name that the folder gains later is listed as an *exception*, which no family rules out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,6 +16,10 @@ use crate::{Fact, Hash, Listing, Name, Result, Source};
 
 /// It is in no real name. A family's name in a listing begins with it, and has it in place of each word that varies.
 const MARK: u8 = 0;
+/// An exception is listed as a family whose pattern is this and the veiled name. No name has two words in a row, so
+/// that family never has a member.
+const EXCEPTION: [u8; 2] = [MARK, MARK];
+const NO_MEMBERS: Fact = Fact::Entries(BTreeMap::new());
 /// `mktemp` draws no fewer characters. Shorter words more likely count something.
 const MIN_DRAWN_BYTES: usize = 3;
 
@@ -50,6 +55,10 @@ impl<'a> Family<'a> {
         self.includes(name) && !members.contains_key(&veiled(name))
     }
 
+    fn is_exception(&self) -> bool {
+        self.pattern.starts_with(&EXCEPTION)
+    }
+
     /// Returns what a listing says of the family, given the `entries` of its folder.
     pub(crate) fn members(&self, entries: BTreeMap<Name, Kind>) -> Fact {
         let members = entries.into_keys().filter(|name| self.includes(name.as_bytes()));
@@ -66,6 +75,43 @@ impl fmt::Display for Family<'_> {
 }
 
 impl Listing {
+    pub fn has_families(&self) -> bool {
+        self.iter().any(|(_, path, _)| Family::at(path).is_some())
+    }
+
+    /// Returns only its exceptions. They are true of any folder, since they only take back what a family says.
+    pub fn exceptions(&self) -> Self {
+        let is_exception =
+            |path: &Name| Family::at(path).is_some_and(|family| family.is_exception());
+        self.filtered(|path, fact| is_exception(path) && *fact == NO_MEMBERS)
+    }
+
+    /// Whether it has an exception for `path`.
+    pub fn excepts(&self, path: &Name) -> bool {
+        split(path).is_some_and(|(folder, name)| {
+            self.get(Question::List, &exception_for(folder, &veiled(name))).is_some()
+        })
+    }
+
+    /// Returns these families with the members that `stored` lists, and an exception for each other member. That a member
+    /// is gone matters to no run, since a family never answers for one.
+    pub fn in_terms_of(&self, stored: &Self) -> Self {
+        let mut agreed = Self::default();
+        for (question, path, fact) in self.iter() {
+            let mut listed = fact;
+            if let (Some(family), Fact::Entries(now), Some(earlier @ Fact::Entries(before))) =
+                (Family::at(path), fact, stored.get(question, path))
+            {
+                listed = earlier;
+                for member in now.keys().filter(|member| !before.contains_key(member)) {
+                    agreed.set(Question::List, &exception_for(family.folder, member), NO_MEMBERS);
+                }
+            }
+            agreed.set(question, path, listed.clone());
+        }
+        agreed
+    }
+
     /// Lists from `source` the families that show if these answers, of one run, are held against those of
     /// `earlier` runs. Each has a name that only this run has missed, and one that only an earlier run has.
     /// Also returns the whole listings of their folders, which are not to leave this machine.
@@ -134,6 +180,10 @@ fn split(path: &Name) -> Option<(&Path, &[u8])> {
 
 fn path_of(folder: &Path, pattern: &[u8]) -> Name {
     folder.join(Name::from(&*[&[MARK], pattern].concat()).as_path()).as_path().into()
+}
+
+fn exception_for(folder: &Path, veiled: &Name) -> Name {
+    path_of(folder, &[&EXCEPTION, veiled.as_bytes()].concat())
 }
 
 fn is_word(byte: u8) -> bool {

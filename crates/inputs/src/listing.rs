@@ -142,7 +142,7 @@ impl From<Change> for Error {
     }
 }
 
-/// It may gain paths, but never changes an answer that it has given.
+/// It may gain paths, but never changes an answer that it has given. Only an exception takes one back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing(BTreeMap<Name, BTreeMap<Question, Fact>>);
 
@@ -156,9 +156,11 @@ impl Listing {
         let is_missing = match self.entries(&parent.into()) {
             _ if Family::at(path).is_some() => false,
             Some(entries) => !entries.contains_key(&name.into()),
-            None => self.families_in(parent).any(|(family, members)| {
-                members.is_some_and(|members| family.rules_out(name.as_bytes(), members))
-            }),
+            None => {
+                self.families_in(parent).any(|(family, members)| {
+                    members.is_some_and(|members| family.rules_out(name.as_bytes(), members))
+                }) && !self.excepts(path)
+            }
         };
         is_missing.then_some(&Fact::Missing)
     }
@@ -324,9 +326,20 @@ impl Listing {
     }
 
     pub(crate) fn insert(&mut self, question: Question, path: &Name, fact: Fact) -> Result<()> {
-        self.admit(question, path, &fact)?;
+        self.admit(question, path, &fact).map(|()| self.set(question, path, fact))
+    }
+
+    pub(crate) fn set(&mut self, question: Question, path: &Name, fact: Fact) {
         self.0.entry(path.clone()).or_default().insert(question, fact);
-        Ok(())
+    }
+
+    /// Returns the answers that are `chosen`.
+    pub fn filtered(&self, is_chosen: impl Fn(&Name, &Fact) -> bool) -> Self {
+        let mut chosen = Self::default();
+        for (question, path, fact) in self.iter().filter(|(_, path, fact)| is_chosen(path, fact)) {
+            chosen.set(question, path, fact.clone());
+        }
+        chosen
     }
 
     /// Whether `path`, which is `now` this, was listed in its directory as something else.

@@ -14,7 +14,7 @@ use crate::contents::{self, PARALLEL_FILES};
 use crate::layers::{Layer, Layers};
 use crate::location::CACHE;
 use crate::origin::{Origin, confirmed, refuse};
-use crate::{CopiedInputs, History, InputRequest, Result, RunName, Runner, Sweep, blocking};
+use crate::{CopiedInputs, History, InputRequest, Result, RunName, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
 
@@ -94,6 +94,16 @@ impl Bundle {
 
     pub async fn refresh(&self) -> Result<()> {
         self.state.lock().await.layers.refresh().await
+    }
+
+    /// Whether the store has lately excepted one of the paths that runs have `missed` on a family's word.
+    pub async fn has_taken_back(&self, missed: &Listing) -> Result<bool> {
+        let layers = &mut self.state.lock().await.layers;
+        if !layers.listing.has_families() {
+            return Ok(false);
+        }
+        layers.refresh().await?;
+        Ok(missed.beyond(&layers.listing).misses().any(|path| layers.listing.excepts(path)))
     }
 
     /// As the store has them now.
@@ -191,8 +201,7 @@ impl Origin {
         .await
     }
 
-    /// Notes what `run` has `seen` here, and returns that with its new families. Only a fleet's workers need those,
-    /// and a store that has one refuses to go on beside any new file of that pattern.
+    /// Notes what `run` has `seen` here, and returns that with its new families. Only a fleet's workers need those.
     async fn take_in(&self, run: &RunName, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
         let mut all = match sweep.store.fleet() {
             Some(_) => self.new_families(run, seen).await?,
@@ -202,27 +211,6 @@ impl Origin {
         self.remember(&all.beyond(&self.seen()), sweep);
         self.saw(seen)?;
         self.saw(&all).map(|()| all)
-    }
-}
-
-impl Runner {
-    /// As [`confirm_layers`](Self::confirm_layers), and then for the families that those runs bear out.
-    pub(crate) async fn confirm_layers_and_families(&self) -> Result<()> {
-        let (Some(origin), Some(layers)) = (self.origin.clone(), self.confirm_layers().await?)
-        else {
-            return Ok(());
-        };
-        let sweep = self.sweep.clone();
-        blocking(move || {
-            let families = origin.seen().families_among(&layers.listing, &origin.source)?;
-            if families == Listing::default() {
-                return Ok(());
-            }
-            confirmed(&layers.listing, &families, &sweep)?;
-            origin.remember(&families, &sweep);
-            origin.saw(&families)
-        })
-        .await
     }
 }
 

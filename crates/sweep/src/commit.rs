@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use metrics::{counter, histogram};
 use tempfile::TempDir;
-use tidelock_inputs::Hash;
+use tidelock_inputs::{Hash, Listing};
 use tidelock_ledger::{Body, Fact};
 use tidelock_runner::{Moment, attached_moments, moments_of};
 use tidelock_trace::{Manifest, Outcome, Run, Stored};
-use tracing::error;
+use tracing::{error, info};
 
 use crate::attempt::{AttemptId, Entry, Event, NO_DIGEST};
 use crate::blob::{self, Archive, Opened};
@@ -31,6 +31,8 @@ pub(crate) struct PendingCommit<'a> {
     attempt: AttemptId,
     results: Vec<(RunName, RunResult)>,
     unvouched: Vec<RunName>,
+    /// The paths that its runs have found nothing at.
+    missed: Listing,
     /// One for each result that keeps its trace.
     archives: Vec<Archive>,
     /// Those that hold the runs which are not packed yet.
@@ -52,8 +54,8 @@ pub(crate) struct FinishedRun {
 
 impl<'a> PendingCommit<'a> {
     pub fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
-        let (results, unvouched, archives, folders) = Default::default();
-        Self { runner, job, attempt, results, unvouched, archives, folders }
+        let (results, unvouched, missed, archives, folders) = Default::default();
+        Self { runner, job, attempt, results, unvouched, missed, archives, folders }
     }
 
     pub fn runs(&self) -> usize {
@@ -82,6 +84,7 @@ impl<'a> PendingCommit<'a> {
         if let Some(origin) = &self.runner.origin {
             self.runner.bundle.add(run, &seen, origin).await?;
         }
+        self.missed.merge(&seen.filtered(|_, fact| *fact == tidelock_inputs::Fact::Missing))?;
         self.unvouched.extend(finished.is_unvouched.then(|| run.clone()));
         let moments = self.moments(&finished, &manifest).await?;
         let result = self.result(&finished, &manifest, moments, view_of(&seen));
@@ -183,7 +186,7 @@ impl<'a> PendingCommit<'a> {
         }
     }
 
-    /// Once this returns, the runs are finished.
+    /// Once this returns, the runs are finished, unless one has missed a [namesake](crate::namesakes).
     pub async fn commit(mut self) -> Result<()> {
         let (attempt, finished_ms) = (self.attempt, unix_time_ms());
         let entry = |(run, result)| {
@@ -197,13 +200,18 @@ impl<'a> PendingCommit<'a> {
             (&self.runner.sweep, Vec::from_iter(kept.map(|(run, entry)| entry.to_body(run))));
         let mark = |run| Entry { attempt, event: Event::Unvouched }.to_body(run);
         let marks = Vec::from_iter(self.unvouched.iter().map(mark));
-        let mut bodies = Vec::new();
+        let (mut bodies, bundle, missed) =
+            (Vec::new(), &self.runner.bundle, std::mem::take(&mut self.missed));
         if !kept.is_empty() {
             for Task { run, doubt, .. } in &self.job.tasks {
                 let event = doubt.clone().map(|doubt| Event::Doubted(*doubt));
                 kept.extend(event.map(|event| Entry { attempt, event }.to_body(run)));
             }
             bodies = self.shelve([kept, marks.clone()].concat()).await?;
+        }
+        if bundle.has_taken_back(&missed).await? {
+            info!("dropping a job's runs, since one has missed a file that may be there by now");
+            return Ok(());
         }
         bodies.extend(marks);
         bodies.extend(entries.iter().map(|(run, entry)| entry.to_body(run)));

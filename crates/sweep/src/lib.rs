@@ -21,6 +21,7 @@ mod commit;
 mod forked;
 mod local;
 mod lost_views;
+mod namesakes;
 mod origin;
 mod outset;
 mod packing;

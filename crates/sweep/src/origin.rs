@@ -15,7 +15,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidelock_inputs::{Change, Fact, Hash, Listing, Name, Source};
+use tidelock_inputs::{Change, Fact, Family, Hash, Listing, Name, Source};
 use tidelock_runner::user_cache;
 use tracing::warn;
 
@@ -95,7 +95,11 @@ impl Origin {
     pub fn require_unchanged(&self, run: &RunName) -> Result<()> {
         let seen = self.seen();
         let mut changes = seen.changes(&self.source)?;
-        changes.retain(|change| !is_addition(change) && !is_size_of_unread(change, &seen));
+        changes.retain(|change| {
+            !is_addition(change)
+                && !is_size_of_unread(change, &seen)
+                && Family::at(&change.path).is_none()
+        });
         if changes.is_empty() {
             return Ok(());
         }
@@ -149,6 +153,18 @@ impl Origin {
         }
     }
 
+    /// Leaves out each family of `known` that has a member here for which `stored` has no exception.
+    fn without_outgrown_families(&self, known: Listing, stored: &Listing) -> Result<Listing> {
+        let mut outgrown = BTreeSet::new();
+        for (question, path, _) in known.iter().filter(|(_, path, _)| Family::at(path).is_some()) {
+            let mut family = Listing::default();
+            family.record(&self.source, question, path)?;
+            let is_covered = family.in_terms_of(stored).beyond(stored) == Listing::default();
+            outgrown.extend((!is_covered).then_some(path));
+        }
+        Ok(known.filtered(|path, _| !outgrown.contains(path)))
+    }
+
     /// Compares this machine's files with those answers of `stored` that it has given before.
     fn recall(&self, stored: &Listing, sweep: &Sweep) -> Result<()> {
         let files = self.memos(sweep).and_then(|it| fs::read_dir(it).ok()).into_iter().flatten();
@@ -156,7 +172,11 @@ impl Origin {
             let Ok(memo) = serde_json::from_slice::<Listing>(&bytes) else { continue };
             let open = memo.beyond(&self.seen());
             let known = open.beyond(&open.beyond(stored));
-            refuse(&known.changes(&self.source)?, sweep)?;
+            let known = self.without_outgrown_families(known, stored)?;
+            refuse(
+                &known.filtered(|path, _| Family::at(path).is_none()).changes(&self.source)?,
+                sweep,
+            )?;
             if known != Listing::default() {
                 self.saw(&known)?;
             }
@@ -226,6 +246,10 @@ impl Runner {
     ) -> Result<Option<Layers>> {
         let Some(origin) = &self.origin else { return Ok(None) };
         let (layers, mut is_misled) = (self.bundle.layers().await?, false);
+        let exceptions = layers.listing.exceptions();
+        if !origin.has_seen(&exceptions) {
+            Arc::make_mut(&mut origin.memory().seen).merge(&exceptions)?;
+        }
         if origin.has_seen(&layers.listing) {
             return Ok(Some(layers));
         }

@@ -119,6 +119,24 @@ fn the_retention_deletes_only_stores_that_are_old_idle_and_not_excepted() {
 }
 
 #[test]
+fn a_fetch_is_told_nothing_of_the_other_seeds() {
+    let mut fleet = with_worker(bench());
+    sweep(&fleet, "pattern", "1 --rerun-percent 0");
+    [Node::Worker(0), Node::Keeper(0)].into_iter().for_each(|node| fleet.kill(node));
+    add_stores(&fleet.local, "pattern", &[3000]);
+    fleet.start(Node::Keeper(0));
+    fleet.start(Node::Worker(0));
+    sweep(&fleet, "old-0", "3001..3003");
+    let state = fleet.bench.path(Bench::CACHE).join("state");
+    std::fs::remove_dir_all(&state).unwrap();
+    fleet.as_reader("fetch old-0 --seed 3002 --out run").expect(0);
+    fleet.as_reader("fetch old-0 --seed 4000 --out none").expect(2).says("no such run");
+    let receipts = fleet.bench.files(&state.to_string_lossy());
+    let bytes: u64 = receipts.iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert!(bytes < 50_000, "{bytes} bytes in {receipts:?}");
+}
+
+#[test]
 fn a_new_machine_is_told_nothing_of_the_other_stores() {
     let mut fleet = with_worker(bench());
     sweep(&fleet, "pattern", "1 --rerun-percent 0");

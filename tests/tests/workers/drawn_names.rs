@@ -92,3 +92,41 @@ fn a_real_file_with_such_a_name_is_never_taken_for_missing() {
     rig.fleet.bench.write("data/state.new", "some seeds have missed it");
     end(rig.sweep("1..20")).expect(2).says("/scenario/data/state.");
 }
+
+/// Gives the folder the name that `seed` draws first, and prints.
+fn add_file_named_by(rig: &Rig, seed: u64) {
+    let bench = &rig.fleet.bench;
+    bench.tidelock(&format!("run s.yaml --seed {seed} --out .tidelock-run")).expect(0);
+    let files = bench.files(".tidelock-run/hosts").into_iter();
+    let name: String = files.map(|file| fs::read_to_string(file).unwrap()).collect();
+    bench.write(&format!("data/{}", name.trim()), "");
+}
+
+#[test]
+fn a_new_file_of_that_pattern_stops_no_sweep_and_is_shown_to_the_first_seed_that_asks() {
+    let rig = rig("cd /scenario/data; mktemp state.XXXXXX");
+    let _worker = rig.worker("one", "");
+    end(rig.sweep("1..4")).expect(0);
+    add_file_named_by(&rig, 7);
+    fs::remove_file(rig.fleet.bench.path(format!("data/{LEFTOVER_NAME}"))).unwrap();
+    end(rig.sweep("1..7 --detach")).expect(0).says("reading 4 runs");
+    eventually("seed 7 waits", || {
+        rig.finished() == 6 && rig.fleet.as_reader("results store").stdout.contains("waiting")
+    });
+    assert!(!end(rig.sweep("1..9")).expect(0).stdout.contains("reading"));
+    fs::remove_dir_all(rig.fleet.bench.path(Bench::CACHE)).unwrap();
+    end(rig.sweep("1..10")).expect(0);
+    assert_like_plain_runs(&rig);
+    rig.fleet.as_reader("verify store").expect(0);
+}
+
+#[test]
+fn a_new_file_that_only_a_workers_run_has_missed_stops_the_sweep_each_time() {
+    let rig = rig("cd /scenario/data; mktemp state.XXXXXX");
+    let _worker = rig.worker("one", "");
+    end(rig.sweep("1..5")).expect(0);
+    add_file_named_by(&rig, 5);
+    for seeds in ["1..6", "6..7 --detach"] {
+        end(rig.sweep(seeds)).expect(2).says("seed 5 has missed /scenario/data/state.");
+    }
+}

@@ -72,6 +72,20 @@ async fn the_overview_tells_an_orders_progress_and_its_time_left() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn orders_for_the_same_seeds_show_the_same_progress() {
+    let fleet = Fleet::new(LONG, 10).await;
+    for priority in [1, 1, 0] {
+        fleet.order_on(Terms { priority, ..terms("ann") }, 100).await;
+    }
+    sleep(250 * SECOND).await;
+    let orders = fleet.office.borrow().overview().orders.into_iter().map(|order| {
+        let runs = (order.done_runs, order.running_runs, order.queued_runs);
+        (runs, order.runs_per_hour, order.seconds_left.map(|seconds| seconds / 10))
+    });
+    assert_eq!(Vec::from_iter(orders), [((Some(21), 10, 70), Some(360), Some(75)); 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hunt_is_told_of_the_idle_workers_or_else_of_its_share() {
     let fleet = Fleet::new(LONG, 100).await;
     let capacity =

@@ -40,5 +40,13 @@ It is kept for workers that have finished no job yet: if three of those get a se
 
 With real processes, 12 seeds took 1.3 runs' time on 12 quick machines, and then 1.1 twice on 18 quick and 6 slow ones (one run).
 
-**The first sweep on fresh machines gains nothing.** Racing every job of an unknown worker would mend that, but would double the cost of each small sweep on an even fleet that has scaled up from nothing.
+### The first sweep on fresh machines
+
+It gains nothing by those three. Racing every job of an unknown worker would mend that, but would double the cost of each small sweep on an even fleet that has scaled up from nothing.
 A race after 1.25 times the median would give 2.25 by arithmetic, and would race every long seed. Neither was built.
+
+Instead a worker times a *probe* at its start: a millisecond of arithmetic and system calls, nine times. Workers that have made no long run are asked in the order of their probes, in steps of 1.4 times.
+That decides only who is asked first, so a wrong probe costs no run. In the model, with each probe off by up to a quarter, the first sweep of 1, 12 or 18 seeds on 24 workers takes under 1.3 runs' time, where 12 took 2.80, and makes no run twice.
+
+A probe sees a slow processor, or one that is crowded at that moment. It doesn't see a slow disk, a later neighbour, or a checker that sleeps, and it has not been tried on real machines of two kinds.
+A first sweep with more seeds than quick workers, and fewer than twice as many, still waits for the slow ones.

@@ -49,3 +49,9 @@ In each row of the table, every stored byte was read back, and eight runs that w
 - Each waiting worker asks its keeper every 1.5 s whether it still serves, and each busy one renews its lease every 2.5 s: about 1,100 requests a second for 1,000 workers.
 - Handing out a job looks at every worker a few times, and a tick at every lease.
 - After an election no new job is handed out for 10 s, whatever the fleet's size.
+
+## A notice, and the first seed's second run
+
+A study's script for `--drain` waits until a lone worker has logged one finished run and two starts. It never sees that, since the worker's first job is the first seed's second run, and so it can't tell.
+To put second runs last would satisfy it, and would delay the news of a scenario that isn't deterministic until the sweep's end. So the order stays.
+`a_worker_that_drains_stores_its_run_and_takes_no_other` is as strict: it holds a run for as long as it likes, gives the notice, and requires that run to be stored and no other begun.

@@ -72,6 +72,9 @@ pub struct Profile {
     pub allowed: Allowed,
     #[serde(default)]
     pub certificate: Option<Certificate>,
+    /// What a fixed piece of work took at its start, or zero. It is a guess at its pace until it has made a run.
+    #[serde(default)]
+    pub probe_us: u32,
 }
 
 /// What a worker says of its certificate, for the fleet's status.

@@ -171,7 +171,12 @@ impl Dispatcher {
             return None;
         }
         let (runs, terms) = (lane.runs_asked().max(left), &lane.terms);
-        let run_s = agenda.costs.wall_time().as_secs_f64();
+        let processors = |lease: &&Lease| {
+            let member = self.roster.member(lease.worker);
+            (member.profile.processors as f64 / member.jobs.len().max(1) as f64).max(1.0)
+        };
+        let processors = leases.iter().map(processors).sum::<f64>() / leases.len() as f64;
+        let run_s = agenda.costs.wall_time_on(processors.max(1.0)).as_secs_f64();
         let has_rate = !leases.is_empty() && run_s > 0.0;
         let rest_s = |lease: &&Lease| {
             let whole_s = run_s * lease.assignment.job.tasks.len() as f64;

@@ -64,6 +64,15 @@ impl Record {
     }
 }
 
+impl Member {
+    /// Workers that have made no long run are ranked by their probes, in steps of 1.4 times. A probe is too rough to
+    /// decide more than who is asked first.
+    pub(super) fn rank_by_pace(&self) -> (Pace, Option<u32>) {
+        let (pace, probe_us) = (self.record.pace(), u64::from(self.profile.probe_us));
+        (pace, probe_us.pow(2).checked_ilog2().filter(|_| pace == Pace::Unknown))
+    }
+}
+
 impl Dispatcher {
     /// Returns what the job takes on a typical worker, unless its time says nothing of a machine.
     fn typical_time(&self, lease: &Lease) -> Option<Duration> {

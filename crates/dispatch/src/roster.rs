@@ -137,7 +137,7 @@ impl Roster {
         let asks = |member: &&Member| matches!(member.open_call, Some(Wish::Job { .. }));
         let mut asking = Vec::from_iter(self.members.values().filter(asks));
         asking.sort_by_key(|member| {
-            (member.stalled_since.is_some(), member.record.pace(), std::cmp::Reverse(member.heard))
+            (member.stalled_since.is_some(), member.rank_by_pace(), std::cmp::Reverse(member.heard))
         });
         asking.into_iter().map(|member| member.profile.id).collect()
     }

@@ -102,6 +102,11 @@ impl Costs {
         Duration::from_secs_f64(self.wall_s.value)
     }
 
+    /// The same for a run that has only so many `processors`. A store's first run has had all of its submitter's.
+    pub fn wall_time_on(&self, processors: f64) -> Duration {
+        self.wall_time().max(Duration::from_secs_f64(self.processor_s.value / processors))
+    }
+
     /// What so many runs take on a typical machine.
     pub fn typical_time_of(&self, runs: usize) -> Duration {
         Duration::from_millis(self.typical_ms.value().saturating_mul(runs as u64))

@@ -99,6 +99,7 @@ impl Workplace {
             memory_bytes,
             allowed,
             certificate: None,
+            probe_us: 0,
         }
     }
 }

@@ -4,6 +4,7 @@
 mod deputy;
 mod duty;
 mod line;
+mod probe;
 mod worker;
 
 pub use self::deputy::serve_as_deputy;

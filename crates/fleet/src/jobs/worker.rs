@@ -20,6 +20,7 @@ use tracing::{Instrument, info, info_span, warn};
 
 use super::Keepers;
 use super::deputy::Deputies;
+use super::probe::probe_us;
 use crate::Client;
 
 /// What is known of a sweep is dropped when it has had no job here for this long.
@@ -73,7 +74,8 @@ pub async fn serve(
     let memory_bytes = (!options.pack_mode.is_packed()).then(|| workplace.memory_bytes());
     let profile = workplace.profile(options.allowed.clone(), memory_bytes);
     let certificate = client.certificate().clone();
-    let profile = Profile { certificate: Some(certificate.for_status()), ..profile };
+    let profile =
+        Profile { certificate: Some(certificate.for_status()), probe_us: probe_us(), ..profile };
     info!(version = profile.allowed.version, jobs = profile.jobs, "waiting for a sweep");
     let executor = Arc::new(Generalist::new(client.clone(), shelves, options));
     let worker = Worker::new(workplace, profile, Arc::new(Keepers(client)), executor);

@@ -64,6 +64,8 @@ struct Model {
     latency: Duration,
     /// The seed that kills its worker.
     killer: Option<u64>,
+    /// Of each worker.
+    probe_us: fn(WorkerId) -> u32,
 }
 
 const PLAIN: Model = Model {
@@ -72,6 +74,7 @@ const PLAIN: Model = Model {
     service: Duration::ZERO,
     latency: Duration::from_millis(10),
     killer: None,
+    probe_us: |_| 0,
 };
 
 struct Member {
@@ -168,7 +171,8 @@ impl Fleet {
         let workplace = Workplace::of_worker(id, id.to_string(), 1);
         let profile =
             workplace.profile(Allowed::of_version(tidelock_runner::version(), false), None);
-        let profile = Profile { machine: machine.into(), processors: 8, ..profile };
+        let probe_us = (self.model.probe_us)(id);
+        let profile = Profile { machine: machine.into(), processors: 8, probe_us, ..profile };
         let member = Arc::new(Member { fleet: self.clone(), workplace: workplace.clone() });
         let worker = Worker::new(workplace, profile, member.clone(), member);
         lock(&self.workers).insert(

@@ -72,6 +72,27 @@ async fn the_overview_tells_an_orders_progress_and_its_time_left() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_rate_allows_for_workers_with_fewer_processors_than_the_submitter() {
+    let (fleet, mut first) =
+        (Fleet::new(LONG, 10).await, result(0, "submitter", 20 * SECOND, false));
+    if let Body::Attempt(attempt) = &mut first
+        && let tidelock_ledger::Event::Ran(ran) = &mut attempt.event
+    {
+        // Each worker has eight processors.
+        ran.cpu_us = 8 * 100_000_000;
+    }
+    let order = Order {
+        id: OrderId::random(),
+        seeds: vec![(0, 100)],
+        runs: Vec::new(),
+        terms: terms("ann"),
+    };
+    fleet.commit(sweep("ann"), vec![first, order.to_body()]).await;
+    sleep(10 * SECOND).await;
+    assert_eq!(fleet.office.borrow().overview().orders[0].runs_per_hour, Some(360));
+}
+
+#[tokio::test(start_paused = true)]
 async fn orders_for_the_same_seeds_show_the_same_progress() {
     let fleet = Fleet::new(LONG, 10).await;
     for priority in [1, 1, 0] {

@@ -52,6 +52,20 @@ async fn small_sweeps_avoid_slow_machines_though_the_first_has_shown_only_some()
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_small_sweep_avoids_the_machines_whose_probes_were_slow() {
+    // Each probe is off by up to a quarter.
+    let probe_us =
+        |worker| (if worker % 4 == 3 { 27 } else { 10 }) * (75 + worker as u32 * 37 % 51);
+    for seeds in [1, 12, 18] {
+        let fleet = Fleet::new(Model { probe_us, ..UNEVEN }, 24).await;
+        let (whole, _) = fleet.time_of("first", seeds).await;
+        println!("{seeds} seeds: {whole:.2}");
+        assert!(whole <= 1.3 && fleet.runs_begun() == seeds as usize, "{seeds}: {whole}");
+        fleet.end();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_worker_takes_what_the_quick_ones_do_not() {
     let fleet = Fleet::new(UNEVEN, 4).await;
     fleet.time_of("ann", 20).await;

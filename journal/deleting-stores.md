@@ -31,7 +31,7 @@ An elected keeper can stand still between deciding that a store is idle and comm
 
 A sweep's id is the hash of its definition, so the same scenario under the same name would have been deleted from the start. The definition now counts the deletions of its name.
 A random number there would also survive a rollback, but two ledgers that were apart would then split every name that both had swept. The count alone has a hole: after all keepers go back to before a store's start, it may be started again with the same id, and the old deletion's receipt would take it.
-So a deletion lists the starts and orders that it knew, and a receipt restores it only if the store has no others. A skipped journal that returns is merged without that check.
+So a deletion lists the starts and orders that it knew, and a receipt restores it only if the store has no others. A skipped journal that returns is [held to the same rule](bugs/returning-journal-deletes-new-store.md).
 
 ## Inputs
 
@@ -41,9 +41,9 @@ An input is stored before any fact names it, and is shared by its hash. So "no s
 |---|---|
 | Free what nobody has named or brought for a day | Rests on time. A paused submitter, or a receipt that comes after a day, loses files |
 | Count references on the keepers | A retry counts twice, and a restart forgets the uploads under way |
-| **Free only what a deleted store has named; mark, read the ledger, then delete. A submitter *holds* its files after its commit** | Chosen. No pause changes the outcome (`keeper/inputs/freeing.rs`) |
+| **Free only what a deleted store has named; mark, read the ledger, then delete. A submitter *holds* its files once a fact names them** | Chosen. No pause changes the outcome (`keeper/inputs/freeing.rs`) |
 
-An upload that no fact ever named stays. A submitter of an earlier version doesn't hold, and one that is killed between its commit and its hold can't. If a file is freed just then, the status names the store, and the next submitter restores it.
+An upload that no fact ever named stays. A submitter [may be killed at any point](bugs/killed-submitter-loses-freed-input.md). One of an earlier version doesn't hold: if a file is freed just then, the status names the store, and the next submitter restores it.
 
 ## Copies
 

@@ -98,10 +98,38 @@ The allocator's two settings were tried on that same binary and journal, from ou
 
 The wrong guess was that the audit's open stores were the excess. Nearly all of the keeper was in huge pages, which threads had touched once.
 
+## A third pass: elections, restarts and one seed
+
+**An election** gave the audit to a keeper that knew nothing.
+
+| option | |
+|---|---|
+| The keepers pass summaries on | The claims, 10 bytes a copy, would have to go too, with a format and a rule for stale ones |
+| The index keeps each store's summary as facts come | Only for a store that has never lost a copy. After one replaced shelf that is none |
+| **Every keeper runs the audit, and only the elected one mends** | Chosen. Its findings are its own, so no message is new. A store that needs a step is marked, and read again at the election |
+
+That costs each keeper the elected one's memory, and the shelves three times the size checks. A keeper that stands by reads news only every 5 s.
+
+**A shelf's restart** had every store read again, on all shelves. Now the shelf lists its readable copies, the claims say whose each is, and a summary has a sum for each shelf. Only a store whose sum differs is read (`audit/confirming.rs`).
+While a shelf is only silent, nothing is read, since nothing could be done. The model test of summaries found one hole at once: a retired shelf that comes back with a lost copy. That still has all stores read.
+
+**A `fetch`** read all of its store's facts, and kept receipts for them. The index now has a key of two bytes for each fact: its seed, its blob or its copy. One request follows those from the seed to all that it needs.
+A cache of the stores that were lately asked for would have cost no memory, but the first `fetch` would still have read the store. A store with a large fact is read whole, as is a folder, and a store when the run has expired.
+
+These are single runs of a release build, at a load of 200 to 260, with three keepers, two shelves, and 409,000 forged traces in 3,004 stores. The run of the earlier build beside it didn't start in time, at a load of over 500.
+
+| until the fleet is whole | seconds | core-s of all keepers | of the shelves |
+|---|---|---|---|
+| all servers start, and each keeper reads every store | 74 | 98.7 | 52.9 |
+| a shelf restarts | 29 | 16.5 | 26.4 |
+| the elected keeper is killed, until every copy counts | 7.5, with the lease's 4 | 0.8 | |
+
+One keeper's share of the first row, about 33 core-s, is what an election or a restart used to cost. The keepers took 444, 326 and 314 MiB. A new machine's `fetch` from a store of 100,000 runs took 0.13 to 0.30 s, and 0.03 core-s, three times.
+
 ## What is left
 
-- **Each election, and each restart of a shelf, still has every store read again:** 76 s for a million traces above, and so ten minutes or more for ten million. The fleet serves meanwhile, but isn't whole, and frees no deleted store's copies.
-  For a shelf, a summary could keep a sum over its copies there, to be compared with a listing. For an election, the keepers could pass summaries on, each with the starts of its shelves. Neither was tried.
+- A restart still costs the shelf a look at each of its copies for each keeper. One listing could serve them all. A keeper's own start reads every store, and so does a new cluster.
+- After an election the dispatcher still reads each store that has ever lost a copy, two at a time, and the shelves are listed for strays. Neither holds up the status.
 - No run at the full size lasted until the audit had read every store, which adds 20 bytes for each trace that is left.
 - Whether a sweep is as quick in an old fleet is not shown. Both figures above are single runs of a few seconds on a crowded machine, while the audit listed the shelves.
 - How repair grows with the shelves was not measured, since all of them share one disk here.

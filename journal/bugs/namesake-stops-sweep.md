@@ -12,10 +12,4 @@ If such a sweep goes on without its scenario, a seed that draws a new name is `w
 
 **Test.** `a_new_file_that_is_only_named_like_those_that_guests_draw_stops_no_sweep` in `odd_stores.rs`.
 
-**What is left.** A fleet's sweep is still refused: `tests/known_bugs/operator/namesake-stops-fleet-sweep`. Remove the file, or leave out the scenario.
-To ignore the addition would be wrong. The store's family would tell workers that `sweep.log` is missing, and a seed that did ask for it would get another digest than its plain run.
-A fix must take that one name out of the family for later runs, and show from each stored run's own list that none has missed it. That has not been tried.
-
-It takes four parts. A further layer lists the new name as an exception to its family, and a listing rules a name out only if no such layer has it. Workers read the layers again before each job of a sweep that has a family.
-The submitter reads each stored run's list before it adds that layer, and refuses if a run has no trace. And it reads the lists of runs that were under way meanwhile, on whichever later command first sees them.
-Narrowing a family to the lengths that were drawn would pass the script, but `report.log` would still stop the sweep, and names of varying length would leave seeds waiting.
+**What is left.** A fleet's sweep was still refused, until [its own fix](namesake-stops-fleet-sweep.md).

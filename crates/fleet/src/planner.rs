@@ -114,7 +114,7 @@ fn file_of(folder: &Path, member: &Member) -> PathBuf {
 }
 
 /// Founds a fleet in `folder`, or adds the shelves and clients of `layout` to the one that is there. Returns the
-/// files that it wrote: those that were missing, and clients' plans that had to be renewed.
+/// files that it wrote: those that were missing, clients' plans that had to be renewed, and all if a keeper has moved.
 pub fn write_plans(folder: &Path, layout: &Layout) -> io::Result<Vec<PathBuf>> {
     let own_file = folder.join(AUTHORITY_FILE);
     // A layout that is refused makes no folder.
@@ -199,8 +199,8 @@ impl Founding {
     }
 
     fn extend(&mut self, layout: &Layout) -> io::Result<()> {
-        if !layout.keepers.is_empty() && layout.keepers()? != self.keepers {
-            return Err(invalid("a fleet is planned there already, and its keepers can't change"));
+        if !layout.keepers.is_empty() {
+            self.move_keepers(layout.keepers()?)?;
         }
         if layout.bucket.is_some() && layout.bucket != self.bucket {
             return Err(invalid("a fleet is planned there already, and its bucket can't change"));
@@ -218,6 +218,26 @@ impl Founding {
         }
         self.enrol(&layout.clients)?;
         self.check()
+    }
+
+    /// The keepers that stay must have every confirmed fact between them, since the others' disks may be empty.
+    fn move_keepers(&mut self, wanted: Vec<Server>) -> io::Result<()> {
+        let names = |keepers: &[Server]| Vec::from_iter(keepers.iter().map(|it| it.name.clone()));
+        if names(&wanted) != names(&self.keepers) {
+            return Err(invalid(format_args!(
+                "a fleet is planned there already, whose keepers are {}, in that order",
+                names(&self.keepers).join(", ")
+            )));
+        }
+        let (moves, most) =
+            (wanted.iter().filter(|it| !self.keepers.contains(it)), (wanted.len() / 2).max(1));
+        if moves.count() > most {
+            return Err(invalid(format_args!(
+                "a fleet is planned there already, and only {most} of its keepers can move at a time"
+            )));
+        }
+        self.keepers = wanted;
+        Ok(())
     }
 
     fn enrol(&mut self, Clients { members, lifetime }: &Clients) -> io::Result<()> {
@@ -283,24 +303,40 @@ impl Founding {
     /// Makes the plans that `folder` lacks or must have renewed, each with its path.
     fn wanted_plans(&mut self, folder: &Path) -> io::Result<Vec<(PathBuf, Plan)>> {
         let path_of = |member: &Member| file_of(folder, member);
-        let mut wanted = Vec::new();
-        for client in &self.clients {
-            if !client.is_barred && !client.may_keep(&path_of(&client.member)) {
+        let (mut wanted, mut readdressed) = (Vec::new(), Vec::new());
+        let outdated = |member: &Member| {
+            let plan = read_secret::<Plan>(&path_of(member)).ok()?;
+            (plan.keepers != self.keepers).then_some(plan)
+        };
+        for client in self.clients.iter().filter(|client| !client.is_barred) {
+            if client.may_keep(&path_of(&client.member)) {
+                readdressed.extend(outdated(&client.member));
+            } else {
                 let lifetime = Duration::from_secs(client.lifetime_s);
                 wanted.push((client.member.clone(), Purpose::Client { lifetime }));
             }
         }
         let servers = [(Role::Keeper, self.keepers.clone()), (Role::Shelf, self.shelves.clone())];
         for (role, servers) in &servers {
-            for Server { name, address } in servers {
-                let member = Member { role: *role, name: name.clone() };
-                if !path_of(&member).exists() {
-                    wanted.push((member, Purpose::Server(address)));
+            for server in servers {
+                let member = Member { role: *role, name: server.name.clone() };
+                let plan = outdated(&member);
+                let has_moved =
+                    *role == Role::Keeper && plan.iter().any(|it| !it.keepers.contains(server));
+                if has_moved || !path_of(&member).exists() {
+                    wanted.push((member, Purpose::Server(&server.address)));
+                } else {
+                    readdressed.extend(plan);
                 }
             }
         }
-        let make = |(member, purpose)| Ok((path_of(&member), self.plan(member, purpose)?));
-        wanted.into_iter().map(make).collect()
+        let mut plans = Vec::new();
+        for (member, purpose) in wanted {
+            plans.push(self.plan(member, purpose)?);
+        }
+        let readdress = |plan| Plan { keepers: self.keepers.clone(), ..plan };
+        plans.extend(readdressed.into_iter().map(readdress));
+        Ok(plans.into_iter().map(|plan| (path_of(&plan.member), plan)).collect())
     }
 
     fn plan(&mut self, member: Member, purpose: Purpose) -> io::Result<Plan> {
@@ -381,7 +417,8 @@ mod tests {
         let (shelf, owner) = (Plan::read(&added[0]).unwrap(), folder.join("fleet.json"));
         assert_eq!(shelf.own_server(Role::Shelf).unwrap().address.to_string(), "z:99");
         assert_eq!(shelf.credentials.authority, Plan::read(&owner).unwrap().credentials.authority);
-        assert!(write_plans(folder, &layout("x y w", "")).is_err());
+        assert!(write_plans(folder, &layout("x v w", "")).is_err());
+        assert!(write_plans(folder, &layout("x y other=z", "")).is_err());
         assert!(write_plans(folder, &layout("", "big=w")).is_err());
     }
 

@@ -192,6 +192,7 @@ fn result(seed: u64, failures: &[&str]) -> Body {
         cpu_us: 0,
         moments,
         tested,
+        measures: Default::default(),
     };
     let id = AttemptId { started_ms: 0, nonce: fastrand::u32(..) };
     Body::Attempt(Attempt { run: seed.into(), id, event: Event::Ran(ran) })

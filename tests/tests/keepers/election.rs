@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use tidelock_fleet::keeper::{self, Duty, Options, Standing, Term};
+use tidelock_fleet::keeper::{self, Duty, Options, Standby, Standing, Term};
 use tidelock_tests::eventually;
 use tidelock_tests::fleet::{Fleet, Node, Plan, Role};
 use tokio::sync::oneshot;
@@ -63,7 +63,7 @@ fn the_elected_keeper_does_the_duties_and_calls_follow_it() {
             scope.spawn(move || {
                 block_on(async {
                     tokio::select! {
-                        Err(error) = keeper::serve(&plan, &disk, Options::default(), vec![Box::new(duty)]) => panic!("{error}"),
+                        Err(error) = keeper::serve(&plan, &disk, Options::default(), vec![Standby::idle(duty)]) => panic!("{error}"),
                         _ = stopped => {}
                     }
                 });
@@ -89,7 +89,7 @@ fn the_elected_keeper_does_the_duties_and_calls_follow_it() {
 #[test]
 fn a_duty_that_takes_all_the_threads_that_it_can_get_does_not_unseat_its_keeper() {
     static GATE: Mutex<()> = Mutex::new(());
-    let hog = |_| Duty {
+    let hog = |_: Term| Duty {
         routes: Router::new(),
         task: Box::pin(async {
             let tasks = (0..64).map(|_| tokio::spawn(async { drop(GATE.lock()) }));
@@ -104,7 +104,7 @@ fn a_duty_that_takes_all_the_threads_that_it_can_get_does_not_unseat_its_keeper(
         scope.spawn(move || {
             block_on(async {
                 tokio::select! {
-                    Err(error) = keeper::serve(&plan, &disk, Options::default(), vec![Box::new(hog)]) => panic!("{error}"),
+                    Err(error) = keeper::serve(&plan, &disk, Options::default(), vec![Standby::idle(hog)]) => panic!("{error}"),
                     _ = stopped => {}
                 }
             });

@@ -7,6 +7,7 @@ mod election;
 mod impostors;
 mod inputs;
 mod load;
+mod moving;
 mod names;
 mod receipts;
 mod rig;

@@ -3,8 +3,8 @@
 use std::fs;
 
 use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Naming};
-use tidelock_tests::eventually;
-use tidelock_tests::fleet::{Node, OWNER};
+use tidelock_tests::fleet::{Fleet, Node, OWNER};
+use tidelock_tests::{Bench, eventually};
 
 use crate::{Rig, audit, clients, report, retire, rot};
 
@@ -34,7 +34,11 @@ pub fn write_copy(rig: &Rig, copy: &BlobCopy, bytes: &[u8]) {
 
 /// Each blob is on the first two of three shelves. The keeper has just been elected, and the fleet is whole.
 fn with_sweeps(count: u64) -> Rig {
-    let (mut rig, mut facts) = (Rig::with_shelves(3), Vec::new());
+    add_sweeps(Rig::with_shelves(3), count)
+}
+
+fn add_sweeps(mut rig: Rig, count: u64) -> Rig {
+    let mut facts = Vec::new();
     for number in 0..count {
         let (name, seeds) = (format!("old-{number}"), number * BLOBS_PER_SWEEP..);
         let sweep = Hash::of(name.as_bytes());
@@ -67,6 +71,47 @@ fn the_elected_keeper_needs_little_memory_for_each_sweep() {
     let most = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     let most_kib: u64 = most.trim_end_matches("kB").trim().parse().unwrap();
     assert!(most_kib < 400 << 10, "{most_kib} KiB");
+}
+
+#[test]
+fn a_shelf_that_restarts_has_only_those_sweeps_read_again_that_it_lacks_copies_of() {
+    let mut rig = with_sweeps(300);
+    let mut differing_after_restart = |lost: usize| {
+        rig.kill(Node::Shelf(0));
+        rig.copies(0).iter().take(lost).for_each(|file| fs::remove_file(file).unwrap());
+        let earlier_bytes = rig.log(Node::Keeper(0)).len();
+        rig.start(Node::Shelf(0));
+        rig.wait_until_whole();
+        assert!(intact_copies(&rig, 0) + intact_copies(&rig, 2) >= 900);
+        let log = rig.log(Node::Keeper(0)).split_off(earlier_bytes);
+        let lines = log.lines().filter_map(|line| serde_json::from_str(line).ok());
+        let counts = lines.filter_map(|line: serde_json::Value| line["differing_stores"].as_u64());
+        counts.reduce(|sum, count| sum + count)
+    };
+    assert_eq!(differing_after_restart(0), Some(0));
+    assert!(matches!(differing_after_restart(20), Some(1..=20)));
+}
+
+#[test]
+fn a_keeper_that_has_stood_by_mends_what_is_lost_as_it_is_elected() {
+    let mut rig = add_sweeps(Rig::around(Fleet::plan(Bench::default(), 3, 3).started()), 150);
+    for shelf in [0, 1] {
+        let is_elected = |keeper: &Node| {
+            rig.status().stdout.lines().any(|line| {
+                let Node::Keeper(index) = *keeper else { return false };
+                line.contains(&rig.local.keepers[index].address.to_string())
+                    && line.contains("elected")
+            })
+        };
+        let elected = (0..3).map(Node::Keeper).find(is_elected).unwrap();
+        rig.kill(elected);
+        rig.wipe(Node::Shelf(shelf));
+        rig.start(Node::Shelf(shelf));
+        eventually("another is elected", || report(&rig).is_object());
+        rig.start(elected);
+        rig.wait_until_whole();
+        assert!((0..3).map(|shelf| intact_copies(&rig, shelf)).sum::<usize>() >= 900);
+    }
 }
 
 #[test]

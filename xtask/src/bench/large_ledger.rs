@@ -50,18 +50,32 @@ fn measure(tidelock: &Path, stores: usize) -> Result<Vec<f64>> {
     add_stores(&site.fleet, "pattern", &Vec::from_iter((0..stores).map(size)));
 
     fs::remove_file(site.fleet.log(KEEPER))?;
-    let (_shelves, keeper) = (start_shelves()?, site.start(KEEPER)?);
+    let (mut shelves, keeper) = (start_shelves()?, site.start(KEEPER)?);
     let start_s = until(|| Ok(site.count(KEEPER, "\"elected\"") > 0))?;
     let whole_s = start_s + site.until_whole()?;
     let status_s = site.seconds("first", "fleet status")?;
     let results_s = site.seconds("second", "results old-1 --fleet")?;
     let first_job_s = site.first_job_s()?;
     let slowdown = site.sweep_s("new", 2)? / young_sweep_s;
+    drop(shelves.pop());
+    let _shelf = site.start(Node::Shelf(1))?;
+    let (restart_s, fetch_s) = (site.until_whole()?, site.fetch_s()?);
     let status = fs::read_to_string(format!("/proc/{}/status", keeper.child.id()))?;
     let most_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
     let most_gib = most_kib.and_then(|kib| kib.parse::<f64>().ok()).unwrap_or(f64::NAN) / 1048576.0;
     let elections = site.count(KEEPER, "\"elected\"") as f64 - 1.0;
-    Ok(vec![start_s, most_gib, elections, whole_s, status_s, results_s, first_job_s, slowdown])
+    Ok(vec![
+        start_s,
+        most_gib,
+        elections,
+        whole_s,
+        status_s,
+        results_s,
+        first_job_s,
+        slowdown,
+        restart_s,
+        fetch_s,
+    ])
 }
 
 /// Returns after how many seconds it has happened.
@@ -120,6 +134,16 @@ impl Site<'_> {
             "desk",
             &format!("sweep scenario/s.yaml --seeds 1..200 --store {store} --fleet"),
         )
+    }
+
+    /// A forged run has no trace to unpack, so it first adds a real one.
+    fn fetch_s(&self) -> Result<f64> {
+        let (seed, _worker) = (LARGE_STORE + 1, self.start(Node::Worker(3))?);
+        self.seconds(
+            "desk",
+            &format!("sweep scenario/s.yaml --seeds {seed} --store old-0 --fleet"),
+        )?;
+        self.seconds("third", &format!("fetch old-0 --seed {seed} --out run --fleet"))
     }
 
     /// From a new worker's start to its first result.

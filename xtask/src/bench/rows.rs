@@ -186,6 +186,8 @@ pub const ROWS: &[Row] = rows! {
         "ledger-results" "the same: a new machine's `results`" "s" AtMost(1.0),
         "ledger-job" "the same: a new worker's first result" "s" AtMost(1.0),
         "ledger-sweep" "the same: a sweep of 200 tiny seeds" "x on a new fleet",
+        "ledger-restart" "the same: from a shelf's restart until the fleet is whole" "s",
+        "ledger-fetch" "the same: a new machine's `fetch` from a store of 97,000 runs" "s",
     }
     "examples" examples {
         "tor" "the Tor example: CPU" "s",

@@ -13,10 +13,11 @@ use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Id, Result, Standing};
 use tidelock_store::Auditor;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::inventory::{BlobKey, Finding, Inventory, Reach};
+use super::inventory::{BlobKey, Finding, Inventory};
 use super::mirrors::Mirror;
 use super::report::unvouched_blobs;
 use super::rotation::Rotation;
+use super::shelves::Reach;
 use super::steps::{Case, Step};
 use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report};
 use crate::shelves::{COPIES, Listed};

@@ -55,7 +55,7 @@ impl Audit {
 
     fn next_step(&self, key: BlobKey) -> Option<Step> {
         let inventory = self.inventory();
-        Case::new(&inventory, &inventory.capacity(), key, Instant::now()).next_step()
+        inventory.step_for(&Case::new(&inventory, &inventory.capacity(), key, Instant::now()))
     }
 
     async fn examine(&self, key: BlobKey, copy: &BlobCopy, depth: Depth) -> Result<Verdict> {

@@ -1,12 +1,12 @@
 //! Which sweep names each copy. A worker can name another sweep's copy as its own.
 //!
 //! This is all that the audit keeps of each copy for good, so it takes only about 10 bytes: 56 bits of a keyed
-//! hash of the copy's id, and the sweep's number. If two hashes meet by chance, one spare copy is kept for a term.
+//! hash of the copy's id, and the sweep's number. If two hashes meet by chance, one spare copy is kept while this keeper audits.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
-use tidelock_ledger::{Hash, Id};
+use tidelock_ledger::{BlobCopy, Hash, Id};
 
 const NUMBER_BITS: u32 = 24;
 
@@ -55,6 +55,42 @@ impl Claims {
     /// Whether some sweep may name `copy`.
     pub fn has(&self, copy: Id) -> bool {
         self.find(copy).is_some()
+    }
+
+    /// `None` if it names no copy.
+    pub fn number_of(&self, sweep: Hash) -> Option<u64> {
+        self.numbers.get(&sweep).copied()
+    }
+
+    /// Returns the number of the first sweep that has named `copy`.
+    pub fn first_claimant(&self, copy: Id) -> Option<u64> {
+        let (list, place) = self.find(copy)?;
+        Some(self.lists[&list][place] % (1 << NUMBER_BITS))
+    }
+
+    /// A keyed hash of its name and its size.
+    pub fn fingerprint(&self, copy: &BlobCopy) -> u64 {
+        self.hasher.hash_one((copy.id, copy.blob, copy.bytes))
+    }
+
+    /// Drops the claims of deleted `sweeps` that another keeper clears away, but for those that are contested.
+    pub fn release_all_of(&mut self, sweeps: impl Iterator<Item = Hash>) {
+        let numbers = HashSet::<u64>::from_iter(sweeps.filter_map(|sweep| self.number_of(sweep)));
+        if numbers.is_empty() {
+            return;
+        }
+        let high = |copy| self.hasher.hash_one(copy) >> NUMBER_BITS;
+        let contested = HashSet::<u64>::from_iter(self.contested.iter().map(high));
+        for list in self.lists.values_mut() {
+            list.retain(|claim| {
+                !numbers.contains(&(claim % (1 << NUMBER_BITS)))
+                    || contested.contains(&(claim >> NUMBER_BITS))
+            });
+            if list.len() < list.capacity() / 2 {
+                list.shrink_to_fit();
+            }
+        }
+        self.count = self.lists.values().map(Vec::len).sum();
     }
 
     /// Drops the claim of the deleted `sweep` on `copy`. Returns whether no other sweep names that.

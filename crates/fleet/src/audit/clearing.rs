@@ -13,7 +13,7 @@ use tidelock_ledger::{Released, Result, Topic};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use super::inventory::Reach;
+use super::shelves::Reach;
 use super::{Audit, RETRY_PAUSE};
 use crate::locked;
 
@@ -30,8 +30,6 @@ const LATE_WRITES: Duration = Duration::from_secs(20);
 impl Audit {
     /// Never returns.
     pub(super) async fn clear_forever(self: Arc<Self>) {
-        // The first status then needn't wait for that.
-        drop(self.census.with_needs().await);
         loop {
             let began = Instant::now();
             match self.clear().await {

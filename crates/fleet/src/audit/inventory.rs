@@ -1,4 +1,4 @@
-//! All that the audit knows: what the ledger says, and what it has seen for itself in this term. It
+//! All that the audit knows: what the ledger says, and what it has seen for itself. It
 //! does no IO, and is told the time.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -9,15 +9,10 @@ use tokio::time::Instant;
 
 use super::claims::Claims;
 use super::ring::Ring;
+use super::shelves::{Outlook, Reach, Shelf};
 use super::sweeps::{OpenSweep, Summary};
 use crate::Server;
-use crate::disk::HUNG;
-use crate::shelf::State;
-use crate::shelves::{COPIES, Listed, PRECIOUS_COPIES};
 
-/// A shelf that is silent for this long has its blobs copied elsewhere. That is done early, since a
-/// copy is given up only when it has been replaced: a shelf that returns keeps the rest.
-pub const DEAD_AFTER: Duration = Duration::from_secs(30);
 /// When looks at a copy have failed for this long, another is read to learn whose fault that is.
 const BLAME_AFTER: Duration = Duration::from_secs(10);
 /// That other copy is sought among so many.
@@ -31,6 +26,8 @@ pub struct BlobKey {
 
 pub struct Inventory {
     pub began: Instant,
+    /// `None` while the keeper stands by. The audit then looks, and changes nothing.
+    pub elected_at: Option<Instant>,
     /// The fleet has one shelf, with no name, that replicates by itself and is never taken for dead.
     pub is_bucket: bool,
     pub sweeps: BTreeMap<Hash, OpenSweep>,
@@ -46,7 +43,7 @@ pub struct Inventory {
     pub claims: Claims,
     /// The copies that the audit has made in this term, and their bytes.
     pub repaired: (u64, u64),
-    /// Whether each sweep that there was at the election has been read. Until then no copy is known to be spare.
+    /// Whether each sweep that there was at its start has been read. Until then no copy is known to be spare.
     pub has_read_all: bool,
     pub shelves: BTreeMap<String, Shelf>,
     /// When we learnt that each shelf is retired.
@@ -54,30 +51,14 @@ pub struct Inventory {
     /// When each demand of an owner came, that every byte be read.
     pub demands: HashMap<Id, Instant>,
     /// When a copy that had been seen on each shelf was last found to be gone.
-    shaken: BTreeMap<String, Instant>,
+    pub shaken: BTreeMap<String, Instant>,
     /// Each size that was checked before this is to be checked again, if nothing watches its shelf.
     pub sizes_wanted_at: Instant,
     pub last_outlook: Outlook,
     /// When the first part of the outlook last changed.
     pub changed_at: Instant,
-}
-
-/// All that the rules know besides a blob's own copies: what may bear on any blob, and what only on one that is
-/// short of copies or has spare ones.
-#[derive(Default, PartialEq)]
-pub struct Outlook(pub Footing, pub Means);
-
-#[derive(Default, PartialEq)]
-pub struct Footing {
-    /// For each, since when its findings count, and whether it is retired.
-    shelves: Vec<(Reach, Option<Instant>, bool)>,
-    last_demand: Option<Instant>,
-}
-
-#[derive(Default, PartialEq)]
-pub struct Means {
-    open_shelves: Vec<bool>,
-    may_delete: bool,
+    /// When that or any one shelf last did.
+    pub any_change_at: Instant,
 }
 
 /// When the audit heard of the first and of the last fact of a sweep that it has yet to apply.
@@ -85,34 +66,6 @@ pub struct Means {
 pub struct Lag {
     pub first: Instant,
     pub last: Instant,
-}
-
-pub struct Shelf {
-    /// How many were known before it.
-    pub number: usize,
-    pub server: Server,
-    pub contact: Contact,
-    pub probed_at: Option<Instant>,
-}
-
-pub enum Contact {
-    /// It has answered without a break or a restart `since` then.
-    Answers {
-        since: Instant,
-        state: State,
-    },
-    Silent {
-        since: Instant,
-        problem: String,
-    },
-}
-
-/// How a copy's shelf is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reach {
-    Answers { since: Instant },
-    Silent,
-    Dead,
 }
 
 /// What the audit has seen of one copy.
@@ -183,6 +136,7 @@ impl Inventory {
     pub fn new(planned: &[Server], is_bucket: bool, now: Instant) -> Self {
         let mut inventory = Self {
             began: now,
+            elected_at: None,
             is_bucket,
             sweeps: BTreeMap::new(),
             summaries: BTreeMap::new(),
@@ -200,15 +154,10 @@ impl Inventory {
             sizes_wanted_at: now,
             last_outlook: Outlook::default(),
             changed_at: now,
+            any_change_at: now,
         };
         planned.iter().for_each(|server| inventory.add_shelf(server.clone(), now));
         inventory
-    }
-
-    fn add_shelf(&mut self, server: Server, now: Instant) {
-        let contact = Contact::Silent { since: now, problem: "it hasn't been asked yet".into() };
-        let (name, number) = (server.name.clone(), self.shelves.len());
-        self.shelves.entry(name).or_insert(Shelf { number, server, contact, probed_at: None });
     }
 
     /// A fact about a sweep counts only if that is open.
@@ -258,43 +207,8 @@ impl Inventory {
         behind.chain(doubted.filter(move |&sweep| !self.is_behind(sweep, time)))
     }
 
-    pub fn outlook(&self, now: Instant) -> Outlook {
-        let of_shelf = |name: &String| {
-            (self.reach(name, now), self.trusted_since(name), self.retired.contains_key(name))
-        };
-        let bucket = self.is_bucket.then(String::new);
-        let shelves = self.shelves.keys().chain(&bucket).map(of_shelf).collect();
-        let open_shelves = self.shelves.values().map(Shelf::is_open).collect();
-        Outlook(
-            Footing { shelves, last_demand: self.last_demand() },
-            Means { open_shelves, may_delete: self.has_read_all },
-        )
-    }
-
     pub fn last_demand(&self) -> Option<Instant> {
         self.demands.values().copied().max()
-    }
-
-    /// Whether a copy can vanish from `shelf` with no sign of that in the shelf's state.
-    pub fn is_unwatched(&self, shelf: &str) -> bool {
-        match self.shelves.get(shelf).map(|shelf| &shelf.contact) {
-            Some(Contact::Answers { state, .. }) => state.is_unwatched,
-            _ => self.is_bucket,
-        }
-    }
-
-    /// Takes the answer to a probe that began `at` that time.
-    pub fn probed(&mut self, name: &str, answer: Result<State, String>, at: Instant, now: Instant) {
-        let shelf = self.shelves.get_mut(name).expect("no shelf is ever forgotten");
-        shelf.probed_at = Some(at);
-        shelf.contact = match (answer.and_then(unless_hung), &shelf.contact) {
-            (Ok(state), Contact::Answers { since, state: last }) if last.start == state.start => {
-                Contact::Answers { since: *since, state }
-            }
-            (Ok(state), _) => Contact::Answers { since: now, state },
-            (Err(problem), &Contact::Silent { since, .. }) => Contact::Silent { since, problem },
-            (Err(problem), Contact::Answers { .. }) => Contact::Silent { since: now, problem },
-        };
     }
 
     /// What the ledger must be told after a look at `copy`. `problem` is for a bad verdict.
@@ -395,71 +309,11 @@ impl Inventory {
         self.open_sweep(sweep).records.get_mut(&copy.id).expect("no copy is ever forgotten")
     }
 
-    pub fn reach(&self, shelf: &str, now: Instant) -> Reach {
-        let silent_since = match self.shelves.get(shelf).map(|shelf| &shelf.contact) {
-            None if self.is_bucket && shelf.is_empty() => {
-                return Reach::Answers { since: self.began };
-            }
-            Some(&Contact::Answers { since, .. }) => return Reach::Answers { since },
-            Some(&Contact::Silent { since, .. }) => since,
-            None => self.began,
-        };
-        if now >= silent_since + DEAD_AFTER { Reach::Dead } else { Reach::Silent }
-    }
-
     /// What was seen of `copy` since its shelf last began to answer, or was shaken. An earlier
     /// finding is worth nothing, since the disk may have been another.
     pub fn finding(&self, sweep: Hash, copy: &BlobCopy) -> Option<Finding> {
         let since = self.trusted_since(&copy.shelf)?;
         self.sweeps[&sweep].records[&copy.id].finding.filter(|finding| finding.at >= since)
-    }
-
-    /// Since when `shelf` has answered without being shaken, if it answers.
-    pub fn trusted_since(&self, shelf: &str) -> Option<Instant> {
-        let Reach::Answers { since } = self.reach(shelf, self.began) else { return None };
-        Some(self.shaken.get(shelf).map_or(since, |&shaken| since.max(shaken)))
-    }
-
-    /// How many machines have one of `copies`.
-    pub fn machines<'a>(&self, copies: impl Iterator<Item = &'a BlobCopy>) -> usize {
-        let mut seen = Vec::<Option<&Server>>::new();
-        for copy in copies {
-            let server = self.shelves.get(&copy.shelf).map(|shelf| &shelf.server);
-            let is_same = |other: &Option<&Server>| match (server, other) {
-                (Some(server), Some(other)) => server.shares_machine_with(other),
-                (server, other) => server == *other,
-            };
-            if !seen.iter().any(is_same) {
-                seen.push(server);
-            }
-        }
-        seen.len()
-    }
-
-    pub fn list(&self) -> Vec<Listed> {
-        let listed = |(name, shelf): (&String, &Shelf)| Listed {
-            server: shelf.server.clone(),
-            is_retired: self.retired.contains_key(name),
-            is_open: shelf.is_open(),
-        };
-        self.shelves.iter().map(listed).collect()
-    }
-
-    /// The few things about all shelves that a decision on one blob needs.
-    pub fn capacity(&self) -> Capacity {
-        let mut serving = self.list();
-        serving.retain(|shelf| !shelf.is_retired);
-        let count = |list: &[Listed]| {
-            BTreeSet::from_iter(list.iter().map(|shelf| shelf.server.address.host())).len()
-        };
-        let (ordinary, precious) = match self.is_bucket {
-            true => (1, 1),
-            false => (COPIES, count(&serving).clamp(COPIES, PRECIOUS_COPIES)),
-        };
-        serving.retain(|shelf| shelf.is_open);
-        let takes_runs = count(&serving) >= COPIES;
-        let open = serving.into_iter().map(|shelf| shelf.server).collect();
-        Capacity { ordinary, precious, open, takes_runs }
     }
 
     /// Whether we had learnt of a copy of the blob by that `time`.
@@ -471,31 +325,7 @@ impl Inventory {
     }
 }
 
-impl Shelf {
-    fn is_open(&self) -> bool {
-        matches!(&self.contact, Contact::Answers { state, .. } if state.has_room)
-    }
-}
-
-/// A shelf whose disk hangs counts as silent. Otherwise each of its copies would have to time out by itself.
-fn unless_hung(state: State) -> Result<State, String> {
-    match state.disk_problem.as_deref() {
-        Some(HUNG) => Err("its disk hangs".into()),
-        _ => Ok(state),
-    }
-}
-
 pub fn lost(copy: &BlobCopy, problem: &str) -> Body {
     tracing::warn!(shelf = copy.shelf, copy = copy.key(), problem, "a copy is lost");
     Body::Lost { copy: copy.id, loss: Id::random(), problem: problem.into() }
-}
-
-pub struct Capacity {
-    /// On how many machines a blob should be, without a failing run and with one.
-    pub ordinary: usize,
-    pub precious: usize,
-    /// The shelves that take copies now.
-    pub open: Vec<Server>,
-    /// Whether those are enough to finish a run.
-    pub takes_runs: bool,
 }

@@ -3,7 +3,8 @@
 //! It follows the ledger and probes each shelf, and keeps what it learns in an [`Inventory`]. The
 //! rules in [`steps`] say what is to be done for a blob, and [`chores`] does that. A blob is held against
 //! the rules only when something has changed for it, and only a few [`sweeps`] are in memory at a time.
-//! Nothing but facts outlasts a term, so a new keeper goes through all sweeps once, and checks every copy's size.
+//! A keeper goes through all sweeps once, and checks every copy's size, when it begins to vote. It keeps that up while it
+//! stands by, so an election costs only the sweeps that need mending.
 //!
 //! It also lists and deletes [`stores`], does the [`clearing`] after that, and looks for [`strays`].
 
@@ -11,6 +12,7 @@ mod calls;
 mod chores;
 mod claims;
 mod clearing;
+mod confirming;
 mod divergence;
 mod inventory;
 mod mirrors;
@@ -18,6 +20,7 @@ mod report;
 mod ring;
 mod rotation;
 mod screening;
+mod shelves;
 mod steps;
 mod stores;
 mod strays;
@@ -46,7 +49,7 @@ pub use self::report::{Condition, Report, ShelfReport};
 use self::ring::Ring;
 use self::screening::BucketListing;
 pub use self::stores::{Contents, StoreReport, delete, retain, stores};
-use crate::keeper::{Duty, Inputs, MakeDuty, OwnLedger, Term};
+use crate::keeper::{Duty, Inputs, MakeDuty, OwnLedger, Standby, Term};
 use crate::shelves::Wire;
 use crate::wire::Position;
 use crate::{Plan, Server, locked};
@@ -55,6 +58,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(3);
 /// How soon a shelf that has joined is probed.
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
+const READINESS_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// So many copies are made at once for each shelf, and so many of all pass through the keeper.
 const TRANSFERS_PER_SHELF: usize = 2;
@@ -124,8 +128,38 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
             probe_now: Notify::new(),
             retiring: tokio::sync::Mutex::default(),
         });
-        Duty { routes: calls::routes(audit.clone()), task: audit.run().boxed() }
+        let task = audit.clone().stand_by().boxed();
+        let begin_term = Box::new(move || {
+            let seat = Seat { audit: audit.clone(), taken_at: Instant::now() };
+            Duty { routes: calls::routes(audit.clone()), task: seat.hold().boxed() }
+        });
+        Standby { task, begin_term }
     }))
+}
+
+/// The audit mends for as long as this lasts. A step that is under way then is finished.
+struct Seat {
+    audit: Arc<Audit>,
+    taken_at: Instant,
+}
+
+impl Seat {
+    /// Returns only if one of its tasks has panicked.
+    async fn hold(self) {
+        self.audit.inventory().take_office(self.taken_at);
+        self.audit.has_work.notify_one();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.audit.clone().clear_forever());
+        tasks.spawn(self.audit.clone().find_strays_forever());
+        tasks.join_next().await;
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        // The next term may have begun already.
+        self.audit.inventory().elected_at.take_if(|at| *at == self.taken_at);
+    }
 }
 
 impl Audit {
@@ -134,22 +168,38 @@ impl Audit {
     }
 
     /// Returns only if one of its tasks has panicked.
-    async fn run(self: Arc<Self>) {
+    async fn stand_by(self: Arc<Self>) {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().work());
         tasks.spawn(self.clone().follow_catalog());
         tasks.spawn(self.clone().follow_deletions());
-        tasks.spawn(self.clone().clear_forever());
-        tasks.spawn(self.clone().find_strays_forever());
+        tasks.spawn(self.clone().keep_ready());
         let mut probed = BTreeSet::new();
         while tasks.try_join_next().is_none() {
             for shelf in self.inventory().shelves.values() {
                 if probed.insert(shelf.server.name.clone()) {
                     self.transfers.add_permits(TRANSFERS_PER_SHELF);
                     tasks.spawn(self.clone().probe(shelf.server.clone()));
+                    tasks.spawn(self.clone().confirm_forever(shelf.server.clone()));
                 }
             }
             sleep(JOIN_INTERVAL).await;
+        }
+    }
+
+    /// Reads what the first status of a term would have to wait for, and frees what the elected keeper has cleared away.
+    async fn keep_ready(self: Arc<Self>) {
+        let mut released = 0;
+        loop {
+            drop(self.census.with_needs().await);
+            sleep(READINESS_INTERVAL).await;
+            let mut inventory = self.inventory();
+            let forgotten = inventory.deleted.len() - inventory.departing.len();
+            if inventory.elected_at.is_none()
+                && std::mem::replace(&mut released, forgotten) != forgotten
+            {
+                inventory.release_deleted();
+            }
         }
     }
 

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{BlobKey, Contact, Inventory, Shelf, Verdict};
+use super::inventory::{BlobKey, Inventory, Verdict};
+use super::shelves::{Contact, Shelf};
 use super::steps::{Case, Seen};
 use crate::Address;
 
@@ -32,11 +33,11 @@ pub struct Report {
     pub irreplaceable_runs: u64,
     /// The copies that count.
     pub copies: u64,
-    /// Those of them whose bytes have not been read since their shelf's start, or since the election.
+    /// Those of them whose bytes have not been read by this keeper since their shelf's start.
     pub unread_copies: u64,
     /// How long ago the others were read, at most.
     pub oldest_read_s: Option<u64>,
-    /// How long ago the keeper was elected. It knows of no audit before that.
+    /// How long ago the keeper was elected. It knows of no other keeper's audit.
     pub term_s: u64,
     #[serde(default)]
     pub stores: u64,
@@ -109,6 +110,9 @@ struct ShelfTally {
     may_have_copies: bool,
     copies: u32,
     bytes: u64,
+    /// Of the [fingerprints](super::claims::Claims::fingerprint) of those copies.
+    sum: u64,
+    unread_copies: u32,
     unaudited_copies: u32,
     undeletable_copies: u32,
 }
@@ -140,7 +144,7 @@ impl Tally {
             let case = case(blob);
             for seen in &case.copies {
                 if let Some(shelf) = inventory.shelves.get(&seen.copy.shelf) {
-                    shelves[shelf.number].count(seen);
+                    shelves[shelf.number].count(seen, inventory);
                 }
             }
             tally.count(inventory, &case);
@@ -160,6 +164,37 @@ impl Tally {
         shelves.retain(|shelf| *shelf != ShelfTally { number: shelf.number, ..Default::default() });
         shelves.shrink_to_fit();
         Self { shelves, ..tally }
+    }
+
+    /// Whether each of its copies that the ledger believes in has been seen, and none is lacking or spare.
+    pub fn is_settled(&self) -> bool {
+        let is_plain = |shelf: &ShelfTally| {
+            shelf.unaudited_copies + shelf.undeletable_copies == 0 && shelf.copies > 0
+        };
+        self.short_blobs + self.lost_runs + self.irreplaceable_runs == 0
+            && !(self.has_spare_copies || self.has_unvouched_blobs)
+            && self.shelves.iter().all(is_plain)
+    }
+
+    /// The shelves that may have its copies.
+    pub fn holders<'a>(&self, inventory: &'a Inventory) -> impl Iterator<Item = &'a Shelf> {
+        inventory.shelves.values().filter(|shelf| self.part_on(shelf.number).is_some())
+    }
+
+    fn part_on(&self, shelf: usize) -> Option<usize> {
+        self.shelves.binary_search_by_key(&shelf, |part| part.number.into()).ok()
+    }
+
+    pub fn sum_on(&self, shelf: usize) -> u64 {
+        self.part_on(shelf).map_or(0, |part| self.shelves[part].sum)
+    }
+
+    /// Its copies on `shelf` are there, and may be on another disk than those that were read.
+    pub fn forget_reads_on(&mut self, shelf: usize) {
+        let Some(part) = self.part_on(shelf).map(|part| &mut self.shelves[part]) else { return };
+        let read = part.copies - std::mem::replace(&mut part.unread_copies, part.copies);
+        self.unread_copies = self.copies.min(self.unread_copies + u64::from(read));
+        self.has_unread_copies = true;
     }
 
     fn count(&mut self, inventory: &Inventory, case: &Case) {
@@ -203,8 +238,8 @@ impl Report {
         let mut shelves = Vec::from_iter(inventory.shelves.values());
         shelves.sort_by_key(|shelf| shelf.number);
         let shelves = shelves.into_iter().map(|shelf| ShelfReport::new(inventory, shelf)).collect();
-        let mut report =
-            Self { shelves, term_s: (now - inventory.began).as_secs(), ..Self::default() };
+        let term_s = inventory.elected_at.map_or(0, |at| (now - at).as_secs());
+        let mut report = Self { shelves, term_s, ..Self::default() };
         let unread = inventory.behind.keys().filter(|&&sweep| !inventory.has_read(sweep));
         report.stores =
             (inventory.sweeps.len() + inventory.summaries.len() + unread.count()) as u64;
@@ -340,7 +375,7 @@ impl ShelfReport {
 }
 
 impl ShelfTally {
-    fn count(&mut self, seen: &Seen) {
+    fn count(&mut self, seen: &Seen, inventory: &Inventory) {
         // Silence shows nothing, until it has lasted so long that the shelf is taken for dead.
         self.may_have_copies |= match seen.standing {
             Standing::Sound => true,
@@ -353,6 +388,8 @@ impl ShelfTally {
         if seen.is_sound() {
             self.copies += 1;
             self.bytes = self.bytes.saturating_add(seen.copy.bytes);
+            self.sum = self.sum.wrapping_add(inventory.claims.fingerprint(seen.copy));
+            self.unread_copies += u32::from(seen.finding.is_none_or(|it| it.read_at.is_none()));
             self.unaudited_copies += u32::from(seen.finding.is_none());
         }
     }

@@ -15,9 +15,8 @@ use std::time::Duration;
 use tidelock_ledger::{BlobCopy, DeletionOrder, Hash, Holdings, Reason, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{
-    Blame, BlobKey, Capacity, DEAD_AFTER, Depth, Finding, Inventory, Reach, Record, Verdict,
-};
+use super::inventory::{Blame, BlobKey, Depth, Finding, Inventory, Record, Verdict};
+use super::shelves::{Capacity, DEAD_AFTER, Reach};
 use super::sweeps::OpenSweep;
 use crate::Server;
 

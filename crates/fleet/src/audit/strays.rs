@@ -20,7 +20,8 @@ use tidelock_store::blob;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::inventory::{Depth, Reach};
+use super::inventory::Depth;
+use super::shelves::Reach;
 use super::{Audit, RETRY_PAUSE};
 use crate::locked;
 

@@ -1,5 +1,6 @@
 //! The audit holds in memory only the sweeps that it is working on, which are *open*. Of any other it keeps a
-//! [`Summary`], and reads its facts again when it has news, when a shelf has changed, or when its turn has come.
+//! [`Summary`], and reads its facts again when it has news, when a shelf [lacks its copies](super::confirming), or when
+//! its turn has come.
 //!
 //! In an open sweep, a blob that a change may bear on is first *screened*, with many others. Only one that still
 //! needs a step after that gets a chore of its own.
@@ -11,10 +12,11 @@ use tidelock_ledger::{BlobCopy, Body, Event, Fact, Hash, Holdings, Id, Standing}
 use tokio::time::Instant;
 
 use super::divergence::Divergences;
-use super::inventory::{BlobKey, Capacity, Finding, Inventory, Reach, Record, Verdict};
+use super::inventory::{BlobKey, Depth, Finding, Inventory, Record, Verdict};
 use super::report::Tally;
 use super::ring::Ring;
-use super::steps::Case;
+use super::shelves::{Capacity, Contact, Reach, Shelf};
+use super::steps::{Case, Step};
 use super::stores::Contents;
 
 /// A sweep stays open for so long after it had news or was asked about, and for so long while all its steps fail.
@@ -28,6 +30,8 @@ pub struct OpenSweep {
     pub changed: Ring,
     /// Those for which there is a promising step, and those for which there is only another try.
     pub needy: [Ring; 2],
+    /// Those for which there is a step that only the elected keeper takes.
+    pub left: BTreeSet<Hash>,
     /// Those that are being screened or tended.
     pub busy: BTreeSet<Hash>,
     /// How many it has in the ledger, which is a measure of its memory.
@@ -43,13 +47,15 @@ pub struct Summary {
     pub closed_at: Instant,
     /// For how many blobs a promising step may have been left, because the sweep had to make way.
     pub unfinished_blobs: usize,
+    /// Whether nothing was left to do for it, so that it holds for as long as its shelves have the same copies.
+    pub is_settled: bool,
     /// The copies that are not simply present, or lost, or on a silent shelf.
     exceptions: BTreeMap<Id, Record>,
 }
 
 impl OpenSweep {
     pub fn new(now: Instant) -> Self {
-        let (holdings, divergences, records, changed, needy, busy) = Default::default();
+        let (holdings, divergences, records, changed, needy, left, busy) = Default::default();
         let (facts, wanted_at, progressed_at) = (0, None, now);
         Self {
             holdings,
@@ -57,6 +63,7 @@ impl OpenSweep {
             records,
             changed,
             needy,
+            left,
             busy,
             facts,
             contents: Contents::default(),
@@ -154,7 +161,12 @@ impl Inventory {
 
     /// Returns the least that is known of any of the summary's ordinary copies on `shelf`.
     fn finding_in(&self, summary: &Summary, shelf: &str) -> Option<Finding> {
-        let since = self.trusted_since(shelf).filter(|since| *since <= summary.closed_at)?;
+        let is_confirmed = summary.is_settled
+            && self.shelves.get(shelf).is_some_and(|shelf| {
+                shelf.is_confirmed && shelf.heeded.1 == self.trusted_since(&shelf.server.name)
+            });
+        let since =
+            self.trusted_since(shelf).filter(|at| *at <= summary.closed_at || is_confirmed)?;
         let Tally { oldest_look, oldest_read, has_unread_copies, .. } = summary.tally;
         let read_at = oldest_read.filter(|_| !has_unread_copies);
         Some(Finding { verdict: Verdict::Present, at: since.max(oldest_look?), read_at })
@@ -172,9 +184,16 @@ impl Inventory {
             is_unseen || record.has_trouble()
         };
         let exceptions = open.holdings.copies().filter(is_exception);
+        let exceptions =
+            BTreeMap::from_iter(exceptions.map(|copy| (copy.id, open.records[&copy.id].clone())));
+        let tally = Tally::of(self, sweep, now, now);
         let summary = Summary {
-            exceptions: exceptions.map(|copy| (copy.id, open.records[&copy.id].clone())).collect(),
-            tally: Tally::of(self, sweep, now, now),
+            is_settled: tally.is_settled()
+                && exceptions.is_empty()
+                && !open.has_work()
+                && open.left.is_empty(),
+            exceptions,
+            tally,
             contents: open.contents,
             closed_at: now,
             unfinished_blobs: open.changed.iter().chain(open.needy[0].iter()).count(),
@@ -216,21 +235,77 @@ impl Inventory {
 
     /// Whether the summary may be wrong by now, because a shelf has changed or a reading has been demanded.
     pub fn doubts(&self, summary: &Summary) -> bool {
+        if summary.closed_at >= self.any_change_at {
+            return false;
+        }
+        let has_changed =
+            |shelf: &Shelf| summary.closed_at < shelf.changed_at && !shelf.is_confirmed;
         summary.closed_at < self.changed_at
+            || !summary.is_settled
+            || summary.tally.holders(self).any(has_changed)
+    }
+
+    /// From now on the audit also mends. A shelf gets its full time to answer, as from any new keeper.
+    pub fn take_office(&mut self, now: Instant) {
+        (self.elected_at, self.repaired) = (Some(now), (0, 0));
+        for (name, shelf) in &mut self.shelves {
+            if let Contact::Silent { since, .. } = &mut shelf.contact
+                && !self.retired.contains_key(name)
+            {
+                *since = now;
+            }
+        }
+        self.release_deleted();
+        // No summary is believed that may have left a step to the elected keeper.
+        self.any_change_at = now;
+        self.review(now, |_, summary| !summary.is_settled);
+    }
+
+    pub fn release_deleted(&mut self) {
+        self.claims
+            .release_all_of(self.deleted.iter().copied().filter(|it| !self.departing.contains(it)));
+    }
+
+    /// Returns the next step for a blob, unless this keeper may not take that.
+    pub fn step_for(&self, case: &Case) -> Option<Step> {
+        // Such a look has no verdict that is news to the ledger.
+        let is_harmless = |step: &Step| {
+            let Step::Examine(copy, Depth::Size) = step else { return false };
+            case.copies
+                .iter()
+                .any(|seen| seen.copy == copy && seen.is_lost() && seen.stuck_for.is_none())
+        };
+        case.next_step().filter(|step| self.elected_at.is_some() || is_harmless(step))
     }
 
     /// Has all that is known compared with the rules again, if anything has changed that holds for all blobs.
     pub fn heed_shelves(&mut self, now: Instant) {
-        let outlook = self.outlook(now);
-        if outlook == self.last_outlook {
+        let (outlook, has_shelf_changed) = (self.outlook(), self.note_changed_shelves(now));
+        if outlook == self.last_outlook && !has_shelf_changed {
             return;
         }
-        let shakes_all = outlook.0 != self.last_outlook.0;
+        // No summary says which lost copies a retired shelf may bring back.
+        let is_back = |(name, shelf): (&String, &Shelf)| {
+            self.retired.contains_key(name)
+                && shelf.changed_at == now
+                && shelf.heeded.0 != Reach::Dead
+        };
+        let shakes_all = outlook.0 != self.last_outlook.0 || self.shelves.iter().any(is_back);
         self.last_outlook = outlook;
         if shakes_all {
             self.changed_at = now;
         }
-        self.review(now, |tally| shakes_all || tally.short_blobs > 0 || tally.has_spare_copies);
+        if shakes_all || has_shelf_changed {
+            self.any_change_at = now;
+        }
+        // Nothing can be done about a shelf that is silent, and one that answers again is listed.
+        let has_died = |shelf: &Shelf| shelf.heeded.0 == Reach::Dead && shelf.changed_at == now;
+        self.review(now, |this, Summary { tally, is_settled, .. }| {
+            shakes_all
+                || has_shelf_changed && (!is_settled || tally.holders(this).any(has_died))
+                || tally.short_blobs > 0
+                || tally.has_spare_copies
+        });
     }
 
     /// Has each size checked again that nothing watches, unless it has been `since` then.
@@ -239,31 +314,36 @@ impl Inventory {
             self.is_bucket || self.shelves.keys().any(|name| self.is_unwatched(name));
         if has_unwatched && since > self.sizes_wanted_at {
             self.sizes_wanted_at = since;
-            self.review(since, |tally| tally.oldest_unwatched_look.is_some());
+            self.review(since, |_, summary| summary.tally.oldest_unwatched_look.is_some());
         }
     }
 
-    /// Has each open sweep screened again, and those others opened whose tallies are `chosen`.
-    fn review(&mut self, now: Instant, is_chosen: impl Fn(&Tally) -> bool) {
+    /// Has each open sweep screened again, and those others opened whose summaries are `chosen`.
+    fn review(&mut self, now: Instant, is_chosen: impl Fn(&Self, &Summary) -> bool) {
         for open in self.sweeps.values_mut() {
             if !open.has_work() {
                 open.progressed_at = now;
             }
             open.change_all();
         }
-        for (&sweep, summary) in &self.summaries {
-            if is_chosen(&summary.tally) {
-                self.overdue.push(sweep);
-            }
+        let chosen = self.summaries.iter().filter(|(_, summary)| is_chosen(self, summary));
+        for sweep in Vec::from_iter(chosen.map(|(&sweep, _)| sweep)) {
+            self.overdue.push(sweep);
         }
     }
 
     /// Ends the screening or the chore of a blob, and queues it if it needs a step.
     pub fn release(&mut self, key: BlobKey, capacity: &Capacity, now: Instant) {
         let case = Case::new(self, capacity, key, now);
-        let queue = case.next_step().map(|_| usize::from(case.promising_step().is_none()));
+        let queue = self.step_for(&case).map(|_| usize::from(case.promising_step().is_none()));
+        let is_left = queue.is_none() && self.elected_at.is_none() && case.next_step().is_some();
         let open = self.open_sweep(key.sweep);
         open.busy.remove(&key.blob);
+        if is_left {
+            open.left.insert(key.blob);
+        } else {
+            open.left.remove(&key.blob);
+        }
         if let Some(queue) = queue {
             open.needy[queue].push(key.blob);
         }

@@ -18,6 +18,8 @@ use crate::locked;
 use crate::wire::Position;
 
 const TICK: Duration = Duration::from_millis(200);
+/// A keeper that stands by reads the sweeps' news so rarely, since each read takes a round.
+const STANDBY_LAG: Duration = Duration::from_secs(5);
 /// A large fact that is damaged may come back, of which the ledger has no news.
 const DAMAGE_INTERVAL: Duration = Duration::from_secs(2);
 /// Sweeps with nothing to do are closed while more than so many are open, or have more facts than this. And no
@@ -57,9 +59,12 @@ impl Audit {
         let audit = self.clone();
         let mut work = Work { audit, rotations, readings, being_read, damaged, screenings, chores };
         let (mut next_tick, mut next_retry) = (now, now);
+        let (mut heard, mut next_news) = (Position::default(), now);
         loop {
-            let heard = self.hear_news();
-            let now = Instant::now();
+            let (now, is_elected) = (Instant::now(), self.inventory().elected_at.is_some());
+            if is_elected || now >= next_news {
+                (heard, next_news) = (self.hear_news(), now + STANDBY_LAG);
+            }
             if now >= next_retry {
                 for sweep in std::mem::take(&mut work.damaged) {
                     self.read_soon(&mut self.inventory(), sweep);
@@ -78,7 +83,7 @@ impl Audit {
                 }),
                 Some(ended) = work.screenings.join_next() => ended,
                 Some(ended) = work.chores.join_next() => ended,
-                () = self.own.until_more_than(heard.count) => Ok(()),
+                () = self.own.until_more_than(heard.count), if is_elected => Ok(()),
                 () = self.has_work.notified() => Ok(()),
                 () = sleep_until(next_tick) => Ok(()),
             };
@@ -168,7 +173,11 @@ impl Work {
         }
         inventory.heed_shelves(now);
         for rotation in self.rotations.iter_mut().filter(|_| is_tick) {
-            rotation.turn(inventory, now);
+            if inventory.elected_at.is_some() {
+                rotation.turn(inventory, now);
+            } else {
+                rotation.sweep = None;
+            }
         }
         let mut closed = self.forget_deleted(inventory);
         let leaving = self.leaving(inventory, now);

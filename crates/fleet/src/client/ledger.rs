@@ -1,6 +1,7 @@
 //! The ledger, through whichever keeper serves.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -131,12 +132,14 @@ struct Told {
 
 impl Client {
     /// Gets a receipt for each fact of `topic` as it comes, and so notices a rollback at once. Returns when a call fails.
-    pub(crate) async fn keep_receipts_for(&self, topic: Topic) -> Error {
+    /// It writes nothing until the topic has a fact.
+    pub(crate) async fn keep_receipts_for(&self, topic: Topic) -> Result<Infallible> {
         let mut from = self.receipts.kept(topic);
         loop {
-            match self.read(topic, from, WAIT_FOR_NEWS).await {
-                Ok(page) => from = page.next,
-                Err(error) => return error,
+            let (page, told) = self.ask_for_page(topic, from, WAIT_FOR_NEWS).await?;
+            from = page.next;
+            if from != Cursor::default() {
+                self.keep(told).await?;
             }
         }
     }

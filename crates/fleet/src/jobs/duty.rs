@@ -12,7 +12,7 @@ use tidelock_store::{OrderId, Terms};
 
 use super::{CALL, OVERVIEW, STANDING};
 use crate::Role;
-use crate::keeper::{Duty, MakeDuty, Term};
+use crate::keeper::{Duty, MakeDuty, Standby, Term};
 
 const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
 
@@ -20,7 +20,7 @@ type Reply<T> = Result<Json<T>, (StatusCode, String)>;
 
 /// The fleet's dispatcher.
 pub fn duty() -> MakeDuty {
-    Box::new(begin)
+    Standby::idle(begin)
 }
 
 fn begin(term: Term) -> Duty {

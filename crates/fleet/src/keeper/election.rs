@@ -1,5 +1,6 @@
 //! One keeper is elected, by a lease in etcd. It does the fleet's duties, and trims etcd.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 
+use super::apart::Apart;
 use super::etcd::Claim;
 use super::ledger::OwnLedger;
 use super::voter::Voter;
@@ -29,7 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// etcd keeps a confirmed block for at least so long, so that a slow keeper need not ask a journal.
 const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 
-/// What a duty is given when its keeper is elected.
+/// What a duty is given for all the terms of its keeper in one cluster.
+#[derive(Clone)]
 pub struct Term {
     pub keeper: String,
     /// In the keeper's own process, and with its rights.
@@ -49,7 +52,25 @@ pub struct Duty {
     pub task: BoxFuture<'static, ()>,
 }
 
-pub type MakeDuty = Box<dyn Fn(Term) -> Duty + Send + Sync>;
+/// A duty for as long as its keeper votes, elected or not.
+pub struct Standby {
+    /// Keeps up what a term needs, and commits nothing. If it returns, any term ends, and all is made anew.
+    pub task: BoxFuture<'static, ()>,
+    pub begin_term: BeginTerm,
+}
+
+pub type MakeDuty = Box<dyn Fn(Term) -> Standby + Send + Sync>;
+type BeginTerm = Box<dyn Fn() -> Duty + Send + Sync>;
+
+impl Standby {
+    /// For a duty that does nothing until a term begins.
+    pub fn idle(begin: fn(Term) -> Duty) -> MakeDuty {
+        Box::new(move |term| Self {
+            task: std::future::pending().boxed(),
+            begin_term: Box::new(move || begin(term.clone())),
+        })
+    }
+}
 
 /// The duties' routes during one term.
 pub struct Office {
@@ -95,6 +116,30 @@ pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
         sleep(LEASE).await;
     }
     loop {
+        while !voter.is_serving() {
+            sleep(POLL_INTERVAL).await;
+        }
+        let (mut duties, mut tasks) = (Vec::new(), vec![std::future::pending().boxed()]);
+        for (make, apart) in &keeper.duties {
+            let (own, inputs) = (OwnLedger::of(keeper, voter), keeper.inputs.clone());
+            let Standby { task, begin_term } =
+                make(Term { keeper: keeper.name().into(), ledger: own.clone(), own, inputs });
+            tasks.push(apart.run(task).map(drop).boxed());
+            duties.push((begin_term, apart.clone()));
+        }
+        tokio::select! {
+            never = campaign(keeper, voter, &duties) => match never {},
+            _ = select_all(tasks) => sleep(POLL_INTERVAL).await,
+        }
+    }
+}
+
+async fn campaign(
+    keeper: &Keeper,
+    voter: &Voter,
+    duties: &[(BeginTerm, Arc<Apart>)],
+) -> Infallible {
+    loop {
         let asked = Instant::now();
         if voter.is_serving()
             && let Ok(Some(claim)) = voter.etcd.claim(ELECTED_KEY, LEASE).await
@@ -102,18 +147,23 @@ pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
         {
             info!("elected");
             keeper.elections.fetch_add(1, Relaxed);
-            serve_term(keeper, voter, claim, asked).await;
+            serve_term(keeper, voter, duties, claim, asked).await;
             info!("no longer elected");
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, claim: Claim, asked: Instant) {
+async fn serve_term(
+    keeper: &Keeper,
+    voter: &Voter,
+    duties: &[(BeginTerm, Arc<Apart>)],
+    claim: Claim,
+    asked: Instant,
+) {
     let (mut routes, mut tasks) = (Router::new(), vec![trim(voter).boxed()]);
-    for (make, apart) in &keeper.duties {
-        let (own, inputs) = (OwnLedger::of(keeper, voter), keeper.inputs.clone());
-        let duty = make(Term { keeper: keeper.name().into(), ledger: own.clone(), own, inputs });
+    for (begin_term, apart) in duties {
+        let duty = begin_term();
         tasks.push(apart.run(duty.task).map(drop).boxed());
         let apart = apart.clone();
         let answer_apart = move |request: Request, next: Next| {

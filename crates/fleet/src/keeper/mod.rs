@@ -50,7 +50,7 @@ use self::apart::Apart;
 use self::decision::{KeeperIndex, Phase, Report, Ticket};
 pub(crate) use self::deletion::Snapshot;
 use self::election::Office;
-pub use self::election::{Duty, MakeDuty, Term};
+pub use self::election::{Duty, MakeDuty, Standby, Term};
 use self::facts::Facts;
 pub(crate) use self::inputs::Inputs;
 pub(crate) use self::ledger::OwnLedger;

@@ -26,6 +26,9 @@ const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Followed by a hash. It gives the keeper's own copy of that input.
 pub const OWN_INPUTS: &str = "/peer/inputs";
 
+/// A header with the [roll](Peers::roll) of the keeper that asks.
+pub const ROLL: &str = "tidelock-roll";
+
 /// A question, with the route that takes it.
 pub trait Call: Serialize + DeserializeOwned {
     const PATH: &str;
@@ -250,6 +253,9 @@ pub struct Peers {
     dialer: Dialer,
     pub all: Vec<Server>,
     pub me: KeeperIndex,
+    /// A digest of the keepers' names and addresses. Keepers whose rolls differ don't answer each other, or else
+    /// a keeper that has moved could be in two majorities: one at its old address, and one at its new.
+    pub roll: String,
     pub clocks: Arc<Clocks>,
 }
 
@@ -259,7 +265,9 @@ impl Peers {
         let me = plan.keepers.iter().position(|keeper| keeper == own).expect("it is one of them");
         let dialer = Dialer::new(&plan.credentials, Role::Keeper)?;
         let clocks = Arc::new(Clocks::new(me, plan.keepers.len()));
-        Ok(Self { dialer, all: plan.keepers.clone(), me, clocks })
+        let roll = plan.keepers.iter().map(|keeper| format!("{}={},", keeper.name, keeper.address));
+        let roll = format!("{:.16}", Hash::of(String::from_iter(roll).as_bytes()).to_string());
+        Ok(Self { dialer, all: plan.keepers.clone(), me, roll, clocks })
     }
 
     /// A connection is served by the threads that have opened it. So a duty must not share those of the rounds.
@@ -305,7 +313,7 @@ impl Peers {
     }
 
     pub fn request(&self, method: Method, keeper: KeeperIndex, path: &str) -> RequestBuilder {
-        self.dialer.request(method, &self.all[keeper], path)
+        self.dialer.request(method, &self.all[keeper], path).header(ROLL, &self.roll)
     }
 
     pub async fn ask<C: Call>(&self, keeper: KeeperIndex, question: &C) -> Result<C::Answer> {

@@ -18,7 +18,7 @@ use tracing::warn;
 use super::ledger::OwnLedger;
 use super::peers::{
     Admit, Call, CatchUp, Confirm, Contribute, DigestOfInputs, FreeInputs, HasYourDiskFailed,
-    HoldInputs, KeepInput, ListInputs, MarkInputs, OWN_INPUTS, OldestEtcd, Overrule, Promote,
+    HoldInputs, KeepInput, ListInputs, MarkInputs, OWN_INPUTS, OldestEtcd, Overrule, Promote, ROLL,
     ReadJournal, ServedJournal, WallClock, WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
@@ -282,6 +282,9 @@ async fn between_keepers(
 ) -> Answer<Response> {
     if role != Role::Keeper {
         return Err(forbidden(role, "act as a keeper").into());
+    }
+    if request.headers().get(ROLL).is_some_and(|roll| *roll != keeper.peers.roll) {
+        return Err(unavailable("its plan has other addresses for the keepers").into());
     }
     let asker = request.headers().get(clocks::HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
     let asked_ms = keeper.peers.clocks.now_ms();

@@ -73,6 +73,7 @@ impl Copies {
         in_turn(&self.readers, move || {
             let open = || {
                 let file = this.folder.blobs().file(&name.0)?;
+                this.folder.sync_one(&file, &name.0[..2])?;
                 if skips_cache {
                     uncache(&file)?;
                 }
@@ -87,27 +88,30 @@ impl Copies {
     /// byte can be read.
     pub async fn sizes(self: &Arc<Self>, names: Vec<CopyName>) -> Vec<Option<u64>> {
         let (this, give_up) = (self.clone(), Instant::now() + SIZES_TIME);
-        let size = move |name: CopyName| {
-            let file = this.folder.blobs().file(&name.0).ok()?;
-            file.read_exact_at(&mut [0], 0).ok()?;
-            Some(file.metadata().ok()?.len())
-        };
+        let size = move |name: CopyName| readable_size(this.folder.blobs(), &name.0);
         let names = names.into_iter().take_while(move |_| Instant::now() < give_up);
         in_turn(&self.readers, move || names.map(size).collect()).await
     }
 
-    /// Returns the names and the sizes of the copies of the blobs whose hashes begin with `first_byte`.
-    pub async fn list(self: &Arc<Self>, first_byte: u8) -> Vec<(String, u64)> {
-        let subfolder = format!("{first_byte:02x}");
-        let path = self.folder.path.join(BLOBS).join(&subfolder);
-        let describe = move |entry: std::fs::DirEntry| {
-            let bytes = entry.metadata().ok().filter(|file| file.is_file())?.len();
-            Some((format!("{subfolder}/{}", entry.file_name().to_str()?), bytes))
+    /// Returns the names and the sizes of the copies of the blobs whose hashes begin with `first_byte`. One that
+    /// `tries_each` leaves out those that would have no [size](Self::sizes).
+    pub async fn list(self: &Arc<Self>, first_byte: u8, tries_each: bool) -> Vec<(String, u64)> {
+        let (this, subfolder) = (self.clone(), format!("{first_byte:02x}"));
+        let list = move || {
+            let folder = this.folder.blobs().directory(&subfolder).ok()?;
+            let describe = |entry: std::fs::DirEntry| {
+                let name = entry.file_name().into_string().ok()?;
+                let bytes = if tries_each {
+                    readable_size(&folder, &name)?
+                } else {
+                    entry.metadata().ok().filter(|file| file.is_file())?.len()
+                };
+                Some((format!("{subfolder}/{name}"), bytes))
+            };
+            let entries = std::fs::read_dir(this.folder.path.join(BLOBS).join(&subfolder)).ok()?;
+            Some(entries.flatten().filter_map(describe).collect())
         };
-        let list = || {
-            std::fs::read_dir(path).into_iter().flatten().flatten().filter_map(describe).collect()
-        };
-        in_turn(&self.readers, list).await
+        in_turn(&self.readers, list).await.unwrap_or_default()
     }
 
     /// A stream that breaks off looks like a fault of the network. So the piece at which it did is
@@ -201,6 +205,12 @@ impl TryFrom<String> for CopyName {
         let is_name = is_hex::<1>(subfolder) && is_hex::<32>(blob) && is_hex::<16>(id);
         if is_name { Ok(Self(text)) } else { Err("that is no name of a copy") }
     }
+}
+
+fn readable_size(folder: &tidelock_untrusted::Directory, name: &str) -> Option<u64> {
+    let file = folder.file(name).ok()?;
+    file.read_exact_at(&mut [0], 0).ok()?;
+    Some(file.metadata().ok()?.len())
 }
 
 /// Does `work` on one of the `threads`, which stays taken even if the client hangs up meanwhile.

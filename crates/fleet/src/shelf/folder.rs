@@ -4,6 +4,7 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::fs::{FsWord, fstatfs, syncfs};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ pub struct Folder {
     top: Directory,
     /// Held open, so that no other folder can get their inodes' numbers.
     parts: [(&'static str, Directory); 2],
+    is_synced: AtomicBool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -59,20 +61,33 @@ impl Folder {
             uploads.remove_file(&unfinished.name).ok();
         }
         let parts = [(BLOBS, top.make_directory(BLOBS)?), (UPLOADS, uploads)];
-        let folder = Self { path, top, parts };
-        match folder.sync() {
-            // An error has turned the disk read-only, which the trial writes will show.
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Ok(folder),
-            synced => synced.map(|()| folder),
-        }
+        unless_read_only(top.as_file().sync_all())?;
+        let is_synced = AtomicBool::new(parts[0].1.entries()?.is_empty());
+        Ok(Self { path, top, parts, is_synced })
     }
 
-    /// Its copies are about to count, and whatever restored them need not have synced them.
-    fn sync(&self) -> io::Result<()> {
-        if !self.blobs().entries()?.is_empty() {
-            syncfs(self.top.as_file())?;
+    /// Its copies are about to count, and whatever restored them need not have synced them. This waits for all that
+    /// any program has written to that file system.
+    pub fn sync(&self) -> io::Result<()> {
+        if !self.is_synced() {
+            unless_read_only(syncfs(self.top.as_file()).map_err(io::Error::from))?;
         }
-        self.top.as_file().sync_all()
+        self.is_synced.store(true, SeqCst);
+        Ok(())
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.is_synced.load(SeqCst)
+    }
+
+    /// Until [all](Self::sync) are synced, does that for the one `copy` in `subfolder`, on which a reader may rely.
+    pub fn sync_one(&self, copy: &fs::File, subfolder: &str) -> io::Result<()> {
+        if self.is_synced() {
+            return Ok(());
+        }
+        let subfolder = self.blobs().directory(subfolder)?;
+        let files = [copy, subfolder.as_file(), self.blobs().as_file()];
+        unless_read_only(files.into_iter().try_for_each(fs::File::sync_all))
     }
 
     pub fn blobs(&self) -> &Directory {
@@ -98,6 +113,13 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// If an error has turned the disk read-only, the trial writes will show that.
+fn unless_read_only(synced: io::Result<()>) -> io::Result<()> {
+    synced.or_else(|error| {
+        (error.kind() == io::ErrorKind::ReadOnlyFilesystem).then_some(()).ok_or(error)
+    })
 }
 
 /// Refuses another shelf's folder. A label that can't be read is written anew: blobs are believed

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{Error, Topic};
+use tidelock_ledger::{Error, Topic, blocking};
 use tokio::net::TcpListener;
 use tracing::warn;
 
@@ -25,7 +25,7 @@ pub(crate) use self::copies::PIECE_BYTES;
 use self::folder::Folder;
 pub(crate) use self::mending::{Fetch, Loan, STEP};
 use self::revocations::Revocations;
-pub(crate) use self::routes::{FETCH, HASH, LEND, LIST, SIZES, UNREADABLE};
+pub(crate) use self::routes::{FETCH, HASH, LEND, LIST, LIST_READABLE, SIZES, UNREADABLE};
 use crate::disk::Disk;
 use crate::shelves::Wire;
 use crate::{Address, Client, Plan, Role, audit, listener, random_hex};
@@ -98,10 +98,14 @@ impl Shelf {
         Ok(Self { shared, listener, tls, keepers, witness, address: server.address })
     }
 
-    /// Returns only if the folder has been changed.
+    /// Returns only if the folder has been changed, or can't be synced.
     pub async fn serve(self) -> io::Error {
         let Self { shared, listener, tls, keepers, witness, address } = self;
         let watching = async {
+            let copies = shared.copies.clone();
+            if let Err(error) = blocking(move || copies.folder.sync()).await {
+                return error;
+            }
             loop {
                 tokio::time::sleep(WATCH_INTERVAL).await;
                 if let Err(error) = shared.copies.folder.check() {
@@ -134,7 +138,7 @@ async fn announce(keepers: Client, address: Address) -> Infallible {
 /// Keeps a receipt for every deletion, so that keepers which go back to backups bring back no deleted store.
 async fn witness_deletions(keepers: Client) -> Infallible {
     loop {
-        if let Error::Refused(_) = keepers.keep_receipts_for(Topic::Deletions).await {
+        if let Err(Error::Refused(_)) = keepers.keep_receipts_for(Topic::Deletions).await {
             tokio::time::sleep(ANNOUNCE_INTERVAL).await;
         }
         tokio::time::sleep(WATCH_INTERVAL).await;

@@ -24,23 +24,36 @@ pub const UNREADABLE: StatusCode = StatusCode::GONE;
 pub const SIZES: &str = "/sizes";
 /// Takes a byte, and gives the names and sizes of the copies whose hashes begin with that.
 pub const LIST: &str = "/list";
+/// The same, for those whose first byte can be read.
+pub const LIST_READABLE: &str = "/list-readable";
 /// Takes the name of a copy. This and the next two are for [mending](super::mending).
 pub const HASH: &str = "/hash";
 pub const LEND: &str = "/lend";
 pub const FETCH: &str = "/fetch";
 
+const SYNC_POLL: std::time::Duration = std::time::Duration::from_millis(20);
+
 pub(super) type Answer<T> = Result<T, StatusCode>;
 
 pub(super) fn all(shelf: Arc<Shared>) -> Router {
-    let state =
-        async |State(shelf): State<Arc<Shared>>| Json(blocking(move || shelf.state()).await);
+    // The audit counts no copy until it has an answer to this.
+    let state = async |State(shelf): State<Arc<Shared>>| {
+        while !shelf.copies.folder.is_synced() {
+            tokio::time::sleep(SYNC_POLL).await;
+        }
+        Json(blocking(move || shelf.state()).await)
+    };
     let sizes =
         async |State(shelf): State<Arc<Shared>>, Json(names)| Json(shelf.copies.sizes(names).await);
-    let list =
-        async |State(shelf): State<Arc<Shared>>, Json(byte)| Json(shelf.copies.list(byte).await);
+    let list = |tries_each| {
+        post(move |State(shelf): State<Arc<Shared>>, Json(byte)| async move {
+            Json(shelf.copies.list(byte, tries_each).await)
+        })
+    };
     let lend = async |State(shelf): State<Arc<Shared>>, Json(loan)| shelf.loans.grant(loan);
     Router::new()
-        .route(LIST, post(list))
+        .route(LIST, list(false))
+        .route(LIST_READABLE, list(true))
         .route(HASH, post(mending::hash))
         .route(LEND, post(lend))
         .route(FETCH, post(mending::fetch))
@@ -61,7 +74,9 @@ async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Req
         Method::GET | Method::HEAD => &[Role::Keeper, Role::Owner, Role::Worker, Role::Reader],
         Method::PUT => &[Role::Keeper, Role::Owner, Role::Worker],
         Method::DELETE => &[Role::Keeper],
-        Method::POST if [SIZES, LIST, HASH, LEND, FETCH].contains(&request.uri().path()) => {
+        Method::POST
+            if [SIZES, LIST, LIST_READABLE, HASH, LEND, FETCH].contains(&request.uri().path()) =>
+        {
             &[Role::Keeper]
         }
         _ => &[],

@@ -11,7 +11,8 @@ use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Hash, Result, checke
 use tokio::time::timeout;
 
 use crate::shelf::{
-    FETCH, Fetch, HASH, LEND, LIST, Loan, PIECE_BYTES, SIZES, STEP, State, UNREADABLE,
+    FETCH, Fetch, HASH, LEND, LIST, LIST_READABLE, Loan, PIECE_BYTES, SIZES, STEP, State,
+    UNREADABLE,
 };
 use crate::tls::Dialer;
 use crate::upload::{self, Progress};
@@ -73,7 +74,16 @@ impl Wire {
 
     /// Returns the copies on `shelf` of the blobs whose hashes begin with `first_byte`.
     pub async fn list(&self, shelf: &Server, first_byte: u8) -> Result<Vec<BlobCopy>> {
-        let response = self.post(shelf, LIST, first_byte, LIST_PATIENCE).await?;
+        self.list_by(LIST, shelf, first_byte).await
+    }
+
+    /// The same, without those whose first byte the shelf can't read. A shelf of an earlier version refuses.
+    pub async fn list_readable(&self, shelf: &Server, first_byte: u8) -> Result<Vec<BlobCopy>> {
+        self.list_by(LIST_READABLE, shelf, first_byte).await
+    }
+
+    async fn list_by(&self, path: &str, shelf: &Server, first_byte: u8) -> Result<Vec<BlobCopy>> {
+        let response = self.post(shelf, path, first_byte, LIST_PATIENCE).await?;
         let body = body(shelf, expect(shelf, response, StatusCode::OK)?);
         let list = collect(body, MAX_LIST_BYTES, "a list").await?;
         let files: Vec<(&str, u64)> = serde_json::from_slice(&list)

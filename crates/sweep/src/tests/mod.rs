@@ -3,6 +3,7 @@
 mod batches;
 mod claims;
 mod dispatch;
+mod freeing;
 mod hostile;
 mod ledgers;
 mod waits;

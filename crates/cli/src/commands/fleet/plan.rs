@@ -19,11 +19,13 @@ It prints the files that it wrote. Give each machine only its own:
   keeper-NAME.json, shelf-NAME.json
   authority.json   nobody's: it signs the others, and only this command and `fleet revoke` read it
 
-Each time, it also renews the clients' files that are near their end.
+Each time, it also renews the clients' files that are near their end. If a keeper gets another address,
+it writes all files anew: stop all keepers, and start each with its new one.
 
 Examples:
   tidelock fleet plan plans --keepers 10.0.0.1,10.0.0.2,10.0.0.3 --shelves 10.0.0.1,10.0.0.2,10.0.0.3
   tidelock fleet plan plans --shelves 10.0.0.4
+  tidelock fleet plan plans --keepers 10.0.0.1,10.0.0.9,10.0.0.3
   tidelock fleet plan plans --users alice,bob --worker-groups spot --valid-for 90d")]
 pub struct Plan {
     /// For the files; empty at first

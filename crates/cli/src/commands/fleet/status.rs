@@ -299,7 +299,7 @@ fn write_copies(out: &mut fmt::Formatter, report: &Report) -> fmt::Result {
         let term = age(report.term_s);
         writeln!(
             out,
-            "{unread_copies} copies have not been read in full since their shelf started, or since the election {term} ago"
+            "{unread_copies} copies have not been read in full since their shelf started, by the keeper that was elected {term} ago"
         )?;
     }
     if let stores @ 1.. = report.unaudited_sweeps {

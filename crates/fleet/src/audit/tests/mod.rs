@@ -10,9 +10,10 @@ use tidelock_ledger::{Attempt, AttemptId, Event};
 use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Id, Reason, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{Blame, BlobKey, DEAD_AFTER, Depth, Inventory, Verdict};
+use super::inventory::{Blame, BlobKey, Depth, Inventory, Verdict};
 use super::report::unvouched_blobs;
 use super::rotation::Rotation;
+use super::shelves::DEAD_AFTER;
 use super::steps::{Case, Step};
 use super::sweeps::OpenSweep;
 use super::{Condition, Report};
@@ -41,7 +42,7 @@ impl World {
         let (now, hash) = (Instant::now(), Hash::of(b""));
         let mut inventory = Inventory::new(&SHELVES.map(server), false, now);
         inventory.open(hash, OpenSweep::new(now));
-        inventory.has_read_all = true;
+        (inventory.has_read_all, inventory.elected_at) = (true, Some(now));
         let key = BlobKey { sweep: hash, blob: hash };
         let mut world = Self { inventory, key, now, files: BTreeMap::new(), ledger: Vec::new() };
         let held = Held { run: 1.into(), digest: hash, has_failed, range: 0..1, hash };

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use tempfile::{NamedTempFile, TempDir};
+use tidelock_ledger::{Attempt, AttemptId, Blob, BlobCopy, Event, Held, Subject};
 use tidelock_ledger::{Body, Deletion, Fact, Id};
 
 use super::*;
@@ -163,4 +164,52 @@ async fn a_conditional_fact_is_added_only_if_nothing_has_changed_even_in_its_own
     let block = vec![order(0).encode().into(), Conditional::encode_all(&[0, 1].map(conditional))];
     keeper.facts.append(vec![block]).await.unwrap();
     assert!(keeper.runs_of(0).await.is_ok() && keeper.runs_of(1).await.is_err());
+}
+
+/// A job's facts, in any order, and something that befalls its copy.
+fn job(of: u8, random: &mut fastrand::Rng) -> Vec<Fact> {
+    let (hash, beginning) = (Hash::of(&random.u64(..).to_le_bytes()), sweep(random.u8(..2)));
+    let held =
+        |seed: u64| Held { run: seed.into(), digest: hash, has_failed: false, range: 0..1, hash };
+    let runs = Vec::from_iter((0..random.usize(..4)).map(|_| held(random.u64(..3000))));
+    let copy = BlobCopy::new("s1", if runs.is_empty() { beginning } else { hash }, 1);
+    let id = AttemptId { started_ms: 0, nonce: random.u32(..) };
+    let attempt =
+        |held: &Held| Body::Attempt(Attempt { run: held.run.clone(), id, event: Event::Inherited });
+    let mut bodies = Vec::from_iter(runs.iter().map(attempt));
+    bodies.extend((random.u8(..10) == 0).then_some(Body::Continues { blob: hash, beginning }));
+    bodies.extend(random.bool().then_some(Body::Deleted { copy: copy.id }));
+    bodies.extend([Body::Blob(Blob { hash, bytes: 1, runs }), Body::Copy(copy)]);
+    random.shuffle(&mut bodies);
+    bodies.into_iter().map(|body| Fact::of_sweep(sweep(of), body)).collect()
+}
+
+#[tokio::test]
+async fn a_look_up_finds_exactly_the_facts_that_a_seed_leads_to() {
+    let (mut keeper, random) = (Keeper::new(), &mut fastrand::Rng::with_seed(1));
+    let facts = Vec::from_iter((0..2000).flat_map(|_| job(random.u8(..2), random)));
+    keeper.add(facts.clone()).await;
+    let limit = keeper.facts.position();
+    keeper.add((0..200).flat_map(|_| job(0, random))).await;
+    keeper.restart();
+    for seed in (0..3000).step_by(37) {
+        let (mut subjects, mut expected) = (BTreeSet::from([Subject::Seed(seed)]), Vec::new());
+        // A seed, its blobs, their copies and beginnings, and the beginnings' copies.
+        for _ in 0..4 {
+            let bears = |fact: &&Fact| {
+                fact.sweep == Some(sweep(0)) && fact.subjects().any(|its| subjects.contains(&its))
+            };
+            expected = Vec::from_iter(facts.iter().filter(bears).cloned());
+            subjects.extend(expected.iter().filter_map(Fact::lead));
+        }
+        let found = keeper.facts.look_up((sweep(0), Subject::Seed(seed)), Cursor::default(), limit);
+        let found = found.await.unwrap().unwrap().facts;
+        assert!(found.iter().map(|fact| Fact::decode(fact).unwrap()).eq(expected), "seed {seed}");
+    }
+
+    let large = Body::Large { input: sweep(9), topic: Topic::Runs(sweep(0)) };
+    keeper.add([Fact::of_sweep(sweep(0), large)]).await;
+    let limit = keeper.facts.position();
+    let found = keeper.facts.look_up((sweep(0), Subject::Seed(1)), Cursor::default(), limit);
+    assert!(found.await.unwrap().is_none());
 }

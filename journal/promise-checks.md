@@ -666,3 +666,17 @@ An old client can't use a deleted name for the same scenario: it exits with 2, a
 **By hand, for P190.** [A keeper that had stood still served a revoked plan](bugs/paused-keeper-serves-revoked-plan.md), which is fixed. The check's own knocks give up after 2 s, and didn't meet that.
 
 **Not run:** P210, a full disk during a compaction, a retention beside a standing order, buckets, and the two long outages.
+
+## With a `fetch` that reads one seed
+
+The check was not changed. A keeper now [looks up one seed's facts](large-ledgers.md#a-third-pass-elections-restarts-and-one-seed), so the last round grows with the runs, and not with their square.
+
+| build | seed, seconds, nodes | faults | result |
+|---|---|---|---|
+| a release of `00928adc` | 13, 30, 3 | the 13 kinds that had never struck, until 230 s | **all held.** 4,760 fetches and 4,000 plain runs |
+
+Seeds 9127 on three keepers and 4410 on five were then started side by side, with all kinds, on a release that had the look-up, the held inputs, the shelves' receipts and the overruled deletions. It lacked the audit that stands by.
+They ran at `nice 10` on 12 shared cores, under a load of 200 to 650. After 64 minutes 72 and 80 of the 91 kinds had struck, and neither fleet had been stuck. Neither had a verdict when this was written.
+
+**The faults take the time, and not the last round.** The servers' 39 rounds come one after the other, each with its own waits and three seconds of a whole fleet, and take turns with the stories that break servers.
+They took about 90 s each under that load, and the 13 kinds above about 25 s. So even a quiet machine needs 20 minutes for them. To share the kinds among several fleets would be quicker, but each would have smaller stores and a shorter history, which is a lighter load.

@@ -88,16 +88,8 @@ impl<'a> Invocation<'a> {
 }
 
 impl Invocation<'_> {
-    /// Shows what pointers point to, as far as `memory` knows.
+    /// Shows what pointers point to, as far as `memory` knows, and the peers of descriptors.
     pub(super) fn write(
-        &self,
-        f: &mut fmt::Formatter<'_>,
-        memory: Option<Memory<'_>>,
-    ) -> fmt::Result {
-        self.write_with_peers(f, memory, &|_| None)
-    }
-
-    pub(super) fn write_with_peers(
         &self,
         f: &mut fmt::Formatter<'_>,
         memory: Option<Memory<'_>>,
@@ -139,7 +131,7 @@ impl Invocation<'_> {
 
 impl fmt::Display for Invocation<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.write(f, None)
+        self.write(f, None, &|_| None)
     }
 }
 

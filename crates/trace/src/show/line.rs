@@ -33,7 +33,7 @@ impl fmt::Display for Line<'_> {
             write!(f, "{} {} ", self.entry.at, self.run.name(self.host))?;
         }
         match &self.entry.record {
-            Record::Call(call) => self.call(f, call),
+            Record::Call(call) => self.call(f, call, &|_| None),
             Record::ClockReads { thread, count } => {
                 write!(f, "[{thread}] --- clock reads: {count} ---")
             }
@@ -60,10 +60,15 @@ impl Line<'_> {
         })
     }
 
-    fn call(&self, f: &mut fmt::Formatter<'_>, call: &Call<'_>) -> fmt::Result {
+    pub(super) fn call(
+        &self,
+        f: &mut fmt::Formatter<'_>,
+        call: &Call<'_>,
+        peer_of: &dyn Fn(i32) -> Option<String>,
+    ) -> fmt::Result {
         let invocation = Invocation::of(self.signatures, call);
         write!(f, "{} ", ProcessAndThread(call.process, call.thread))?;
-        invocation.write(f, self.memory(call))?;
+        invocation.write(f, self.memory(call), peer_of)?;
         write!(f, " = {}", ReturnValue(call.result))?;
         if let Some(hash) = call.data_hash {
             write!(f, " #{hash}")?;

@@ -54,13 +54,7 @@ impl fmt::Display for Named<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let &Self { line, peers } = self;
         let Record::Call(call) = &line.entry.record else { return line.fmt(f) };
-        if peers.of_call(line, call).is_none() {
-            return line.fmt(f);
-        }
-        let (invocation, memory) = (Invocation::of(line.signatures, call), line.memory(call));
-        let peer_of = |descriptor| peers.of(line, call, descriptor);
-        let plain = fmt::from_fn(|f| invocation.write(f, memory)).to_string();
-        let named = fmt::from_fn(|f| invocation.write_with_peers(f, memory, &peer_of)).to_string();
-        f.write_str(&line.to_string().replacen(&plain, &named, 1))
+        write!(f, "{} {} ", line.entry.at, line.run.name(line.host))?;
+        line.call(f, call, &|descriptor| peers.of(line, call, descriptor))
     }
 }

@@ -676,7 +676,15 @@ The check was not changed. A keeper now [looks up one seed's facts](large-ledger
 | a release of `00928adc` | 13, 30, 3 | the 13 kinds that had never struck, until 230 s | **all held.** 4,760 fetches and 4,000 plain runs |
 
 Seeds 9127 on three keepers and 4410 on five were then started side by side, with all kinds, on a release that had the look-up, the held inputs, the shelves' receipts and the overruled deletions. It lacked the audit that stands by.
-They ran at `nice 10` on 12 shared cores, under a load of 200 to 650. After 64 minutes 72 and 80 of the 91 kinds had struck, and neither fleet had been stuck. Neither had a verdict when this was written.
+They ran at `nice 10` on 12 shared cores, under a load of 200 to 650.
+
+| seed | result |
+|---|---|
+| 4410 | **P45 was broken,** after 68 minutes and 80 of the 91 kinds. `shelf_fail_after_return` emptied a shelf of 16,972 copies, and killed the elected keeper. After 300 s, 3,559 blobs still lacked a copy |
+| 9127 | No verdict when this was written: 78 kinds had struck in 73 minutes, and the fleet had never been stuck |
+
+The repair of seed 4410 never stood still, but fell from 86 copies a second to 27 as the load rose. **It is not mended.** The audit gives each lost copy a look of its own, and two commits, and tends 32 blobs at a time.
+So with small blobs the rounds bound it, and not the shelves. The next attempt should take a copy's absence from the screening, and commit losses and new copies by the hundred.
 
 **The faults take the time, and not the last round.** The servers' 39 rounds come one after the other, each with its own waits and three seconds of a whole fleet, and take turns with the stories that break servers.
 They took about 90 s each under that load, and the 13 kinds above about 25 s. So even a quiet machine needs 20 minutes for them. To share the kinds among several fleets would be quicker, but each would have smaller stores and a shorter history, which is a lighter load.

@@ -33,7 +33,7 @@ pub(super) const MOMENT: Span = Span::from_micros(1);
 const FLAPS: Range<u64> = 3..24;
 /// No round is prompt while the average one has lasted less than so many of [`Mix::least_gap`].
 const GAPS_PER_ROUND: u64 = 4;
-/// One seed in so many has the kinds that only [few seeds](super::kinds::Weight::InFewSeeds) have.
+/// One seed in so many has the kinds that only [few seeds](super::kinds::Weight::Seldom) have.
 const SEEDS_PER_FULL_MIX: u64 = 3;
 /// A pool's members share so many restarts in a run, which are its dearest part. See journal/restart-limit.md.
 const RESTARTS_PER_POOL: u64 = 192;

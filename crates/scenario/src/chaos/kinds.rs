@@ -73,7 +73,7 @@ pub(super) enum Weight {
     /// A round of one kind is lost to the others, so the kinds that find less get seeds of their own.
     InSomeSeeds(u64),
     /// Only a few seeds have the kinds that vary another kind, and then have them all.
-    InFewSeeds(u64),
+    Seldom(u64),
 }
 
 #[rustfmt::skip]
@@ -101,10 +101,10 @@ pub(super) const KINDS: [Traits; 22] = {
         row(Kind::Damage,       Preset::Damage,   &[F::Corrupt, F::Truncate, F::LoseFile],   InEverySeed(12), 0, 3, 3),
         row(Kind::Wipe,         Preset::Wipes,    &[F::Wipe],                                InEverySeed(12), 0, 3, 2),
         row(Kind::OutOfMemory,  Preset::Memory,   &[F::OomKill],                             InEverySeed(4),  0, 3, 3),
-        row(Kind::Ring,         Preset::Network,  &[F::Ring],                                InFewSeeds(3),   0, 1, 0),
-        row(Kind::ReadOnlyDisk, Preset::Disks,    &[F::ReadOnlyDisk],                        InFewSeeds(1),   0, 0, 1),
-        row(Kind::FlakyDisk,    Preset::Disks,    &[F::IoError, F::FailedSync],              InFewSeeds(2),   0, 0, 1),
-        row(Kind::SlowReads,    Preset::Disks,    &[F::SlowDisk, F::HungDisk],               InFewSeeds(1),   1, 0, 1),
+        row(Kind::Ring,         Preset::Network,  &[F::Ring],                                Seldom(3),       0, 1, 0),
+        row(Kind::ReadOnlyDisk, Preset::Disks,    &[F::ReadOnlyDisk],                        Seldom(1),       0, 0, 1),
+        row(Kind::FlakyDisk,    Preset::Disks,    &[F::IoError, F::FailedSync],              Seldom(2),       0, 0, 1),
+        row(Kind::SlowReads,    Preset::Disks,    &[F::SlowDisk, F::HungDisk],               Seldom(1),       1, 0, 1),
         row(Kind::NewAddress,   Preset::Roaming,  &[F::NewAddress],                          InEverySeed(4),  2, 0, 1),
     ]
 };

@@ -75,14 +75,14 @@ impl Mix {
         let gap = aiming / random.log_uniform(FAILURES_PER_ROUND.start, FAILURES_PER_ROUND.end);
         let kinds = kinds::possible(bounds, members);
         let kinds =
-            kinds.filter(|traits| has_all_kinds || !matches!(traits.weight, Weight::InFewSeeds(_)));
+            kinds.filter(|traits| has_all_kinds || !matches!(traits.weight, Weight::Seldom(_)));
         let weights = Vec::from_iter(kinds.clone().map(|traits| match traits.weight {
             Weight::InSomeSeeds(weight) if random.below(SEEDS_PER_FAVOUR) > 0 => {
                 (traits.kind, weight)
             }
-            Weight::InSomeSeeds(weight)
-            | Weight::InFewSeeds(weight)
-            | Weight::InEverySeed(weight) => (traits.kind, weight * UNFAVOURED_SHARE),
+            Weight::InSomeSeeds(weight) | Weight::Seldom(weight) | Weight::InEverySeed(weight) => {
+                (traits.kind, weight * UNFAVOURED_SHARE)
+            }
         }));
         let second_weights = kinds.map(|traits| (traits.kind, traits.weight_as_second));
         Self {

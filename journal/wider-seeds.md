@@ -57,5 +57,14 @@ The design was frozen first. Both are releases, run in turn three times on one A
 | held-out/model-rocksdb | 99 (8) | 95 (9) | 0.96 | 0 of 358, 0 of 388 |
 
 Twenty finds of each were wanted. With these, the models' mean is uncertain by a factor of about 1.6 (90%), so a halving is unlikely. libraft's control has bugs of its own, and its failures were only counted.
-**The other 26 bugs were not measured with the mixture,** so it is not shown that none is 2.5 times dearer. From the styles' own counts, nats-unsynced should be 2 to 2.5 times dearer, and pysyncobj-match-index about 2.
-Next, measure those. If the models still gain nothing, the new styles cost most bugs half of their seeds for the sake of a few, and should have a smaller share.
+**The other 26 bugs were not timed with the mixture,** so it is not shown that none is 2.5 times dearer. Five were counted on a debug build, and each needs more seeds than it did:
+
+| bug | `2d8b375` | now |
+|---|---|---|
+| ladder | 30 of 63 | 31 of 89 |
+| pysyncobj-match-index | 31 of 72 | 7 of 27 |
+| torn-epoch | 30 of 324 | 7 of 152 |
+| nats-unsynced | 24 of 186 | 1 of 18 |
+| redis-py-resend | 30 of 362 | 2 of 58 |
+
+Next, time all 26. If the models still gain nothing, the new styles cost most bugs half of their seeds for the sake of a few, and should have a smaller share.

@@ -101,6 +101,38 @@ fn a_nat_works_with_edges_on_both_of_its_sides() {
 }
 
 #[test]
+fn a_packet_crosses_edges_to_the_gateway_that_its_route_names() {
+    let through = |forwards: u8| {
+        let router = format!(
+            "  router: {{ network_node_id: 2, ip_addr: 12.0.0.3, sysctls: {{ net.ipv4.ip_forward: {forwards} }} }}"
+        );
+        let route = "'ip route add 12.0.0.2 via 12.0.0.3 && ping";
+        edited(
+            &pings(&router),
+            &[("a: {", "a: { user: root, ip_addr: 12.0.0.1,"), ("'ping", route)],
+        )
+    };
+    assert_eq!(round_trips(&run(&through(0))), []);
+    let bench = Bench::default();
+    bench.run(&through(1), "run", "--payloads").expect(0);
+    assert_eq!(round_trips(&bench), [1, 2, 3, 4, 5].map(|number| (number, 41)));
+    for host in ["edge-0-1", "edge-1-2", "router"] {
+        bench.tidelock(&format!("replay run --host {host}")).expect(0);
+    }
+}
+
+#[test]
+fn a_packet_in_an_edge_does_not_go_round_the_nat_that_its_sender_has_left() {
+    let more = "  nat: { nat: symmetric, network_node_id: 2 }
+faults:
+  - { do: link, edge: [0, 1], at: 0s, latency: 400ms }
+  - { do: move, at: 1.2s, hosts: a }";
+    let bench = run(&edited(&pings(more), &[("a: {", "a: { behind: nat,")]));
+    let seen = bench.tidelock("trace packets run --host b --json").expect(0).stdout;
+    assert!(seen.contains(r#""src":"nat""#) && !seen.contains("192.168."), "{seen}");
+}
+
+#[test]
 fn edges_survive_chaos_forks_and_shrinking() {
     let bench = Bench::default();
     let scenario = pings(

@@ -178,8 +178,10 @@ impl<'a> Alone<'a> {
         self.trace_with_payloads().is_none()
     }
 
+    /// No trace has all that an edge of the graph is handed, which is a packet and the host that it is meant for.
     fn trace_with_payloads(&self) -> Option<&'a Run> {
-        self.original.trace().filter(|run| run.manifest().payloads)
+        let is_edge = self.host.index() >= self.original.recipe.scenario.host_count();
+        self.original.trace().filter(|run| run.manifest().payloads && !is_edge)
     }
 
     /// Finds the packets that reach the host before `until`, and leaves them in the cache.

@@ -1,7 +1,8 @@
 //! Shared bottlenecks. Each direction of an edge that has a bandwidth is a host with no programs, whose downlink has
 //! the edge's rate and queue. A packet that would cross the edge is handed to that host, which hands it on unchanged.
 
-use tidelock_protocol::record::Dropped;
+use alloc::vec::Vec;
+
 use tidelock_protocol::{HostId, Instant};
 
 use super::{Node, Outside};
@@ -25,28 +26,32 @@ impl Node<'_> {
         self.is_edge(source).then(by_address).flatten().unwrap_or(source)
     }
 
+    /// Returns the packet in what has reached this host, and the host that the packet is meant for.
+    #[inline]
+    pub(super) fn without_receiver<'p>(&self, bytes: &'p [u8]) -> (&'p [u8], HostId) {
+        match bytes.split_last_chunk().filter(|_| self.is_edge(self.host)) {
+            Some((packet, &receiver)) => (packet, HostId(u32::from_le_bytes(receiver))),
+            None => (bytes, self.host),
+        }
+    }
+
     /// This host is an edge, which the packets that are due have crossed.
     #[inline(never)]
     pub(super) fn relay(&mut self, now: Instant, outside: &mut impl Outside) {
         let mut packet = core::mem::take(&mut self.packet);
-        while self.inbound.label().is_some_and(|label| label.crossed <= now) {
+        while let Some(&label) = self.inbound.label()
+            && label.crossed <= now
+        {
             self.inbound.pop_into(&mut packet);
-            match IpHeader::parse(&packet).and_then(|(header, _)| self.receiver_of(&header)) {
-                Some(peer) => self.send(now, (peer, None), &packet, outside),
-                None => self.discard(self.host, &packet, Dropped::NoRoute, outside),
-            }
+            self.send(now, (label.receiver, None), &packet, outside);
         }
         self.packet = packet;
     }
+}
 
-    /// The host that the packet's sender has meant it for. That sender has the packet's source, unless a NAT has let
-    /// the packet in, and then it is for its destination.
-    fn receiver_of(&self, header: &IpHeader) -> Option<HostId> {
-        let as_from_source = self.world.host_at(header.source).and_then(|source| {
-            let peer = self.hop_from(source, header.destination)?;
-            let mut way = core::iter::successors(Some(source), |&at| self.edge_between(at, peer));
-            way.any(|at| at == self.host).then_some(peer)
-        });
-        as_from_source.or_else(|| self.world.host_at(header.destination))
-    }
+/// What an edge is handed: a packet, and then the host that its sender means it for. The packet's addresses don't show
+/// that host if it is a router, or if the sender moves before the packet has crossed.
+#[inline(never)]
+pub(super) fn with_receiver(packet: &[u8], receiver: HostId) -> Vec<u8> {
+    [packet, &receiver.0.to_le_bytes()].concat()
 }

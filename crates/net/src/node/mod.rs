@@ -66,6 +66,8 @@ struct Inbound {
     crossed: Instant,
     source: HostId,
     sequence: u64,
+    /// This host, unless it is an edge.
+    receiver: HostId,
 }
 
 /// The host to which a packet is handed, and the packet's flow if faults may be aimed at that.
@@ -218,6 +220,7 @@ impl<'a> Node<'a> {
     pub fn arrive(&mut self, envelope: Envelope, packet: &[u8], outside: &mut impl Outside) {
         let Envelope { arrival, sequence, source, .. } = envelope;
         let rate = |link: Link| link.down_bits_per_second;
+        let (packet, receiver) = self.without_receiver(packet);
         let origin = self.origin(source, packet);
         let down = match self.recalls.take(source, sequence) {
             Some(why) => Err(why),
@@ -227,7 +230,7 @@ impl<'a> Node<'a> {
                 self.steady.carry((&self.world, self.host), &mut self.downlink, arrival, load, rate)
             }),
         };
-        let label = |down: Crossing| Inbound { crossed: down.end, source, sequence };
+        let label = |down: Crossing| Inbound { crossed: down.end, source, sequence, receiver };
         let dropped = down.and_then(|down| self.take_in(label(down), origin, packet)).err();
         let length = packet.len() as u16;
         let (ports, down) = (ports_of(packet), down.ok());
@@ -483,10 +486,13 @@ impl<'a> Node<'a> {
         }
         if let Ok(delay) = delay {
             self.recalls.note(now, Leaving { left_at: up.end, destination, sequence, path });
-            outside.send(
-                Envelope { arrival: up.end + delay, sequence, source: self.host, destination },
-                bytes,
-            );
+            let envelope =
+                Envelope { arrival: up.end + delay, sequence, source: self.host, destination };
+            if peer == destination {
+                outside.send(envelope, bytes);
+            } else {
+                outside.send(envelope, &edges::with_receiver(bytes, peer));
+            }
         }
         path.duplication.happens(&mut self.fate)
     }

@@ -64,6 +64,21 @@ esac"
 }
 
 #[test]
+fn a_router_with_no_process_forwards_from_each_boot_on() {
+    let bench = run(
+        "ip route add 12.0.0.2 via 12.0.0.3 && ping -c 4 12.0.0.2",
+        "hosts:
+  near: { ip_addr: 12.0.0.1, processes: [{ path: sh, args: /scenario/script.sh }] }
+  far: { ip_addr: 12.0.0.2 }
+  router: { ip_addr: 12.0.0.3, sysctls: { net.ipv4.ip_forward: 1 } }
+faults: [{ do: crash, hosts: router, at: 0.5s, for: 1s }]",
+    );
+    let printed = bench.output("run", "near", "stdout");
+    let answered = [1, 2, 3, 4].map(|number| printed.contains(&format!("icmp_seq={number} ttl")));
+    assert_eq!(answered, [true, false, true, true], "{printed}");
+}
+
+#[test]
 fn a_virtual_address_fails_over() {
     let script = "set -e
 case $1 in

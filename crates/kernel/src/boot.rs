@@ -29,6 +29,7 @@ impl Kernel {
         kernel.chaos = chaos::Chaos::if_planned(&kernel.plan);
         kernel.network.stack.share_chunks(platform.shared_chunks());
         kernel.start_clocks();
+        filesystem::pseudo::apply_network_sysctls(&mut kernel);
         supervisor::start(&mut kernel);
         kernel
     }
@@ -119,6 +120,7 @@ impl Kernel {
     pub(crate) fn restore_power(&mut self) {
         self.network.boot();
         self.start_clocks();
+        filesystem::pseudo::apply_network_sysctls(self);
     }
 
     fn start_clocks(&mut self) {

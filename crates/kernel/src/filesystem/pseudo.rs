@@ -480,6 +480,21 @@ pub fn apply_sysctls(kernel: &mut Kernel) -> Result<(), String> {
     Ok(())
 }
 
+/// A host answers and forwards packets before any process has started, so each boot begins with the network's controls
+/// among the scenario's `sysctls`. [`apply_sysctls`] writes them again, and reports any mistake.
+pub fn apply_network_sysctls(kernel: &mut Kernel) {
+    let top = PseudoEntry::top(kernel.filesystem.pseudo_roots, Volume::Proc);
+    for (path, value) in kernel.plan.sysctls.clone() {
+        let mut names = ["sys"].into_iter().chain(path.split('/'));
+        if path.starts_with("net/")
+            && let Some(entry) = names.try_fold(top, |dir, name| dir.find(kernel, name))
+            && let Shape::Control(_, write) = entry.shape
+        {
+            let _reported_later = write(kernel, entry.subject, value.as_bytes());
+        }
+    }
+}
+
 /// A read from a file that holds `text`.
 pub fn read_text(
     kernel: &mut Kernel,

@@ -41,7 +41,7 @@ A sender fixes its packet's time of arrival, so no queue can lie between two hos
 |---|---|---|
 | the edge's latency | as the host's own, which counts on the way in and on the way out; half in each of two routes | the routes. With the first, a route of no length leads to the edge, which leaves the hosts of that node no lookahead |
 | its place in the scenario | an entry among the hosts, like a NAT; hosts of the world only | the world only. Otherwise "all other hosts" of a partition would hold the edges, and cut off two hosts of one side from each other |
-| how the edge knows where a packet is going | a field in every envelope; from the packet's addresses | the addresses, so that no other scenario pays. The price is that a packet for an address which a program has added can't cross |
+| how the edge knows where a packet is going | a field in every envelope; from the packet's addresses; four bytes after each packet that an edge is handed | the four bytes, so that no other scenario pays. We first took the addresses, which [misled the edge](bugs/edge-guessed-the-receiver.md) |
 | a partition across an edge | on each hop, as at a NAT; at the sender, by the packet's ends | at the sender, so a scenario needn't name edges |
 
 Eight transfers of 50 Mbit/s cost 15.2, 13.2 and 13.0 core-s across an edge of 1 Gbit/s, and 12.5, 10.6 and 11.9 without a bandwidth, in turn: twice the hops, and 11% more wake-ups.
@@ -71,3 +71,14 @@ Chaos draws `new_address` only with `also: [roaming]`, since most systems are to
 | Yggdrasil 0.4.7 | hosts that don't start whole seconds apart. Otherwise their beacons coincide, both ends dial, and no link stays up |
 | `wg-quick` | `absent: ["sendmsg:RTM_NEWLINK"]`, since it first asks for the kernel's own WireGuard |
 | keepalived | packet sockets, which are still missing |
+
+## A trial as a new user
+
+An independent test ran three more set-ups from the manual alone, with Debian's programs unchanged. None needed anything new.
+
+- fastd 22 kept a TCP connection with BBR across an edge of 2 Mbit/s, while its NAT got a new address and it moved behind a symmetric one.
+- QuickTun 2.2.6 kept one through a move with a gap of 5 s, and a new address. With its default of TAP it stopped by name.
+- BIRD's Babel found a way round a partition among four routers, and then round a power cut and a new address.
+
+That test also wrote about three million odd packets into tunnels, among changes of MTUs and routes, and no kernel panicked. It found [two](bugs/edge-guessed-the-receiver.md)
+[bugs](bugs/router-without-a-process-forwarded-nothing.md), both with hosts as routers.

@@ -22,3 +22,17 @@ The price is that five seeds show nothing, however large the difference: five eq
 
 A large true difference lowers the flips' threshold, which would make its interval too narrow. So an interval is never narrower than Student's with Bonferroni's correction.
 Its coverage is exact only for normal noise; the claim of a difference holds for any. With more than two variants the risk is divided among them, since their differences from the first are not symmetric together.
+
+## A trial with Serf
+
+A new user's trial, with only the manual and no script, compared Serf 0.9.4's profiles `lan` and `wan`: 25 agents on the world map, half of the peers under churn, 15 events in 120 s, and 8 seeds.
+The scenario had 22 lines. The comparison took 141 s and 219 core-s, with a `dev` build on a busy machine.
+
+| | `lan` | `wan` | change, with 95% confidence |
+|---|---|---|---|
+| an event's spread, p50 | 495 ms | 1,025 ms | +98% to +117% |
+| its p99 | 930 ms | 1,710 ms | +56% to +112% |
+| reached | 99.77% | 99.81% | none shown |
+| a peer's mean upload | 6.8 kbit/s | 3.6 kbit/s | -53% to -42% |
+
+The first run failed, since Serf answers the SIGTERM of `leave: stop` by exiting with 1. The manual now names `signal: SIGINT` for it. The table that `run` printed had its headings two columns off, and that is mended too.

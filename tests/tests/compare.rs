@@ -86,3 +86,13 @@ fn too_few_seeds_or_no_samples_decide_nothing_and_bad_input_runs_nothing() {
     bench.tidelock("compare s.yaml bare.yaml --store bad").expect(2).says("bare.yaml has nothing");
     assert!(!bench.path("bad/1-s-yaml").exists());
 }
+
+#[test]
+fn seeds_that_share_their_start_are_refused() {
+    let bench = bench();
+    bench.write("forked.yaml", NOISY.replace("10s }", "10s, fork: { at: 5s, seed: 1 } }"));
+    for variants in ["s.yaml --fork-at 5s", "s.yaml --fork-at ready", "forked.yaml"] {
+        let ended = bench.tidelock(&format!("compare {variants} --set salt=1,2 --store forked"));
+        ended.expect(2).says("share one start");
+    }
+}

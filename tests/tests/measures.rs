@@ -283,6 +283,26 @@ checks: [{{ {check} }}]"
 }
 
 #[test]
+fn reached_is_undecided_if_the_run_is_too_short_for_any_span_to_be_missed() {
+    let judge = |within: &str, bound: &str| {
+        let hosts = [
+            ("source", "sleep 1; echo publish a; sleep 18; echo publish b"),
+            ("quick", "sleep 2; echo got a; sleep 17.5; echo got b"),
+            ("tiring", "sleep 2; echo got a"),
+        ];
+        let rest = format!(
+            r"measures: {{ spread: {{ from: 'publish (\w+)', to: 'got (\w+)', hosts: [quick, tiring], within: {within} }} }}
+checks: [{{ measure: spread, {bound} }}]"
+        );
+        Bench::default().run(&scripts(&hosts, &rest), "run", "")
+    };
+    judge("30s", "reached: 99%..").expect(1).says("with 3 ended and 1 still open");
+    judge("30s", "reached: 75%..").expect(0);
+    judge("30s", "p99: ..2s").expect(0);
+    judge("5s", "reached: 99%..").expect(0).says("\nspread: 1 cut off");
+}
+
+#[test]
 fn a_share_of_the_hosts_may_be_enough_and_early_lines_need_not_count() {
     let judge = |check: &str| {
         let scenario = format!(

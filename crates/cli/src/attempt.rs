@@ -232,7 +232,7 @@ pub fn summarise(finished: &Finished) -> Exit {
     );
 
     if !manifest.verdict.measures.is_empty() {
-        note(measures::table(&measures::merged([&manifest.verdict.measures])).trim_end());
+        measures::table(&measures::merged([&manifest.verdict.measures])).lines().for_each(note);
     }
     manifest.caveats.iter().for_each(|caveat| note(format_args!("warning: {caveat}")));
 

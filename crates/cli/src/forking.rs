@@ -19,6 +19,10 @@ pub struct Forking {
 }
 
 impl Forking {
+    pub fn is_given(&self) -> bool {
+        self.fork_at.is_some()
+    }
+
     /// For one run. `options` are for the run that finds out when the scenario is ready.
     pub fn apply_to(&self, scenario: Scenario, options: Options) -> Result<Scenario> {
         Ok(self.forked(scenario, options)?.0)

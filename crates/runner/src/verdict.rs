@@ -10,7 +10,7 @@ use tidelock_scenario::antithesis::TEST_COMMANDS;
 use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
-use tidelock_trace::{Failure, HostSummary, Measured, Outcome, Verdict};
+use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::addresses::name_hosts_in;
 use crate::checks::{self, Evidence, is_about_input};
@@ -19,6 +19,7 @@ use crate::controls::SoundDisk;
 use crate::endings::RunEnd;
 use crate::findings::{self, Finding, Symptom};
 use crate::functions::Functions;
+use crate::measures::Taken;
 use crate::{Options, Result, endings, service};
 
 pub fn judge(
@@ -30,8 +31,9 @@ pub fn judge(
     let (run_end, mut verdict) = (RunEnd::of(world, hosts, until), Verdict::default());
     verdict.tested.faults = crate::struck::kinds(evidence.resolved, hosts, run_end.at);
     let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
-    verdict.measures = take_measures(evidence, run_end.at)?;
-    findings.extend(make_checks(evidence, &run_end, lists_checkers_inputs, &mut verdict)?);
+    let taken = take_measures(evidence, run_end.at)?;
+    findings.extend(make_checks(evidence, &run_end, &taken, lists_checkers_inputs, &mut verdict)?);
+    verdict.measures = taken.into_iter().map(|one| one.measured).collect();
     findings.extend(crate::test_commands::judge(evidence, &run_end, &mut verdict)?);
     for Finding { failure, .. } in &mut findings {
         make_portable(failure, world);
@@ -115,7 +117,7 @@ fn judge_hosts(
     Ok(findings)
 }
 
-fn take_measures(evidence: &Evidence<'_>, ended: Instant) -> Result<Vec<Measured>> {
+fn take_measures(evidence: &Evidence<'_>, ended: Instant) -> Result<Vec<Taken>> {
     let (measures, world) = (evidence.scenario.measures(), evidence.resolved.world());
     if measures.is_empty() {
         return Ok(Vec::new());
@@ -129,6 +131,7 @@ fn take_measures(evidence: &Evidence<'_>, ended: Instant) -> Result<Vec<Measured
 fn make_checks(
     evidence: &mut Evidence<'_>,
     run_end: &RunEnd,
+    taken: &[Taken],
     lists_checkers_inputs: bool,
     verdict: &mut Verdict,
 ) -> Result<Vec<Finding>> {
@@ -147,7 +150,7 @@ fn make_checks(
         if is_skipped {
             verdict.skipped.push(check.name.clone());
         } else if let Requirement::Measure { place, bounds } = &check.requirement {
-            crate::measures::judge(check, *place, bounds, run_end.at, verdict);
+            crate::measures::judge(check, &taken[*place], bounds, run_end.at, verdict);
         } else {
             checks::evaluate(check, evidence, verdict)?;
         }

@@ -106,7 +106,12 @@ impl Scenario {
     /// Reads the file as if its `parameters` had these values. Its [`text`](Self::text) then has them.
     pub fn load_with(path: &Path, settings: &[Setting]) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
-        let text = parameters::with_settings(&text, settings).map_err(Error::in_settings)?;
+        // A file that can't be read to its end seems to lack its parameters.
+        let explain = |problem| match Document::parse(&text) {
+            Ok(_) => Error::in_settings(problem),
+            Err(mistake) => mistake.in_file(path, &text),
+        };
+        let text = parameters::with_settings(&text, settings).map_err(explain)?;
         let scenario =
             Self::build(Edition::Current, text, path, Course::default(), places::read_side_file)?;
         checks::refuse_slips(&scenario.document, &parameters::filled(&scenario.text))

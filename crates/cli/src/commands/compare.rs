@@ -131,6 +131,11 @@ impl Compare {
             for (settings, varied) in &combinations {
                 let course = Course { chaos: self.chaos, ..Course::default() };
                 let scenario = Scenario::load_with(path, settings)?.on_course(course)?;
+                if scenario.fork().is_some() || self.session.forking.is_given() {
+                    let problem = "the seeds of a fork share one start, whose noise would pass for a difference";
+                    let error = Error::new(Exit::BadInput, problem);
+                    return Err(error.help("leave out --fork-at, and the scenario's `fork`"));
+                }
                 let measures = scenario.measures().iter();
                 let mut measures =
                     Vec::from_iter(measures.map(|one| (one.name.clone(), one.scale.dimension)));

@@ -100,5 +100,7 @@ fn take_again(run: &Path, scenario: &Path) -> Result<Vec<Measured>> {
         return Err(error.help("change only its `measures`"));
     }
     let records = |host| run.records(host);
-    Ok(tidelock_runner::measures::take(scenario.measures(), hosts.len(), *ended_ns, records)?)
+    let taken =
+        tidelock_runner::measures::take(scenario.measures(), hosts.len(), *ended_ns, records)?;
+    Ok(taken.into_iter().map(|one| one.measured).collect())
 }

@@ -35,7 +35,7 @@ pub struct SessionOptions {
     #[command(flatten)]
     pub worker: WorkerOptions,
     #[command(flatten)]
-    forking: Forking,
+    pub forking: Forking,
     // Halves a seed of Java, Erlang or Node.js. Off because it can't be made sound, so a pass is no result.
     // Turn it on if you want only the seeds that fail. See journal/screening.md.
     /// Only find the failing seeds, at the least cost. Exact runs confirm those and a sample, and a pass leaves no trace or digest

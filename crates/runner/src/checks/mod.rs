@@ -155,7 +155,7 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
                 let is_late =
                     evidence.patterns.first_printed(host, pattern, *from).is_none_or(|at| at > by);
                 let since =
-                    if *from > Instant::ZERO { format!(" from {from} on") } else { String::new() };
+                    if *from > Instant::ZERO { format!(" since {from}") } else { String::new() };
                 is_late.then(|| (by, format!("no line matched `{pattern}`{since}")))
             }
             Requirement::MustNotPrint { pattern } => {

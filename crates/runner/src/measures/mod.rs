@@ -13,27 +13,35 @@ use tidelock_trace::{Cursor, Measured, Result, Tally, Unit};
 pub use self::checks::{MEASURE_CLAIM, figure, judge, show_figure};
 use self::host::{Gathered, HostFindings};
 
+/// What one measure gives in a run.
+pub struct Taken {
+    pub measured: Measured,
+    /// No span had all of its `within` before the run ended, so none could be missed.
+    is_run_too_short: bool,
+}
+
 /// Returns what each of the `measures` gives in a run of so many `hosts`, which `ended` then.
 pub fn take<'a>(
     measures: &[Measure],
     hosts: usize,
     ended: Instant,
     records: impl Fn(HostId) -> Cursor<'a> + Sync,
-) -> Result<Vec<Measured>> {
+) -> Result<Vec<Taken>> {
     let read = |host| HostFindings::read(measures, host, ended, records(host));
     let hosts = (0..hosts as u32).into_par_iter().map(HostId).map(read);
     let hosts = hosts.collect::<Result<Vec<_>>>()?;
     let summarise = |(place, measure): (usize, &Measure)| {
-        let (mut samples, mut tally) = (Vec::new(), Tally::default());
+        let (mut samples, mut tally, mut is_run_too_short) = (Vec::new(), Tally::default(), false);
         for host in &hosts {
             let Gathered { samples: own, tally: others, .. } = &host.gathered[place];
             samples.extend(own);
             tally += *others;
         }
         if let Source::Spans(rules) = &measure.source {
-            (samples, tally) = spans::pair(measure, rules, &hosts, place, ended);
+            (samples, tally, is_run_too_short) = spans::pair(measure, rules, &hosts, place, ended);
         }
-        Measured::of(&measure.name, unit_of(measure), &mut samples, tally)
+        let measured = Measured::of(&measure.name, unit_of(measure), &mut samples, tally);
+        Taken { measured, is_run_too_short }
     };
     Ok(measures.par_iter().enumerate().map(summarise).collect())
 }

@@ -21,6 +21,8 @@ struct Pairing<'a> {
     rules: &'a Spans,
     samples: Vec<f64>,
     tally: Tally,
+    /// The earliest time by which one of the samples had to end.
+    first_deadline: Instant,
 }
 
 /// What a host has left undone.
@@ -31,16 +33,17 @@ struct Remainder<'a> {
     seen: BTreeSet<&'a [u8]>,
 }
 
-/// `place` is that of the `measure` among all.
+/// `place` is that of the `measure` among all. Also returns whether the run was too short for any span to be missed.
 pub fn pair(
     measure: &Measure,
     rules: &Spans,
     hosts: &[HostFindings],
     place: usize,
     ended: Instant,
-) -> (Vec<f64>, Tally) {
+) -> (Vec<f64>, Tally, bool) {
     let marks = |host: HostId| &hosts[host.index()].gathered[place].marks;
-    let mut pairing = Pairing { measure, rules, samples: Vec::new(), tally: Tally::default() };
+    let (samples, tally) = Default::default();
+    let mut pairing = Pairing { measure, rules, samples, tally, first_deadline: Instant::NEVER };
     let mut origins = Origins::new();
     for host in (0..hosts.len() as u32).map(HostId).filter(|_| !rules.same_host) {
         for mark in marks(host).iter().filter(|mark| mark.is_start) {
@@ -55,7 +58,7 @@ pub fn pair(
     };
     let remainders = Vec::from_iter(measure.hosts.iter().map(of_host));
 
-    let Pairing { samples, mut tally, .. } = pairing;
+    let Pairing { samples, mut tally, first_deadline, .. } = pairing;
     let longest = samples.iter().copied().reduce(f64::max).map_or(0, |longest| longest as u64);
     let allowed = rules.within.unwrap_or(Span::from_nanos(longest));
     for (downtime, Remainder { open, seen }) in remainders {
@@ -71,7 +74,7 @@ pub fn pair(
             }
         }
     }
-    (samples, tally)
+    (samples, tally, rules.within.is_some() && tally.missed == 0 && first_deadline > ended)
 }
 
 impl Pairing<'_> {
@@ -116,6 +119,7 @@ impl Pairing<'_> {
             self.tally.missed += 1;
         } else {
             self.samples.push((end - start).as_nanos() as f64);
+            self.first_deadline = self.first_deadline.min(deadline);
         }
     }
 }

@@ -108,3 +108,12 @@ fn a_mistake_with_parameters_is_named() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn broken_yaml_is_named_with_a_setting_as_it_is_without() {
+    let text = "parameters:\n\tt: 1s\ngeneral: { stop_time: {t} }\nhosts: { a: {} }\n";
+    for settings in [&[][..], &["t=2s"]] {
+        let error = load(text, settings).err().unwrap();
+        assert!(error.contains("s.yaml:2: ") && !error.contains("no parameter"), "{error}");
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, Ended, execute};
 
 const SCENARIO: &str = "general: { stop_time: 9s }
@@ -159,4 +160,29 @@ prepare: [{ run: [/bin/busybox-in-image, sh, -c, 'echo made > key'] }]
 hosts: { peer: { processes: [{ path: /bin/busybox-in-image, args: cat /prepared/key }] } }";
     bench.run(scenario, "run", "").expect(0);
     assert_eq!(bench.output("run", "peer", "stdout"), "made\n");
+}
+
+#[test]
+fn a_fleet_makes_the_same_files_from_inputs_that_only_some_seeds_read() {
+    let mut fleet = Fleet::plan(Bench::default(), 1, 2).started();
+    fleet.start(Node::Worker(0));
+    let bench = &fleet.bench;
+    for part in 0..3 {
+        bench.write(&format!("parts/{part}"), format!("part {part}\n"));
+    }
+    bench.write(
+        "s.yaml",
+        "general: { stop_time: 9s }
+prepare: [{ run: [bash, -c, 'echo $(< /scenario/parts/$(({seed} % 3))) $SRANDOM > key'] }]
+hosts: { peer: { processes: [{ path: echo, args: ['{file:key}'] }] } }",
+    );
+    fleet.as_owner("sweep s.yaml --seeds 1..6 --store keys").expect(0).says("6 passed");
+    for seed in [2, 6] {
+        let (fetched, own) = (format!("fetched{seed}"), format!("own{seed}"));
+        fleet.as_reader(&format!("fetch keys --seed {seed} --out {fetched}")).expect(0);
+        with_cache(bench, &Bench::default(), &format!("run s.yaml --seed {seed} --out {own}"))
+            .expect(0);
+        assert_eq!(bench.digest(&fetched), bench.digest(&own));
+        assert!(bench.output(&own, "peer", "stdout").starts_with(&format!("part {} ", seed % 3)));
+    }
 }

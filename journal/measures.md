@@ -22,9 +22,9 @@ Leaving such measures out would have let a bound pass on a screen that fails on 
 
 ## Who is excused
 
-"Down at some time between the start and the end" is plain for a span that ends. For one that never does, the first rule was "down at any later time".
+For a span that never ends, the first rule was "down at any later time".
 Under churn that excuses nearly every host that missed a message, so `reached` would always be 100%. The rule is now "down within the time that the span may take",
-which is `within` or the slowest sample. A host that has yet to start, is paused, or has exited by itself is never excused, since each of those could hide a defect.
+which is `within` or the slowest sample. It holds for a span that ends after an outage too. A host that has yet to start, is paused, or has exited by itself is never excused, since each of those could hide a defect.
 
 A repeated `from` line could begin a new span, or be ignored. The former makes a retried request look quick, so it is ignored, and counted.
 

@@ -224,6 +224,24 @@ measures:
 }
 
 #[test]
+fn a_host_that_has_missed_a_span_is_not_excused_by_ending_it_after_a_reboot() {
+    let hosts = [
+        ("source", "sleep 2; echo publish a"),
+        ("quick", "sleep 3; echo got a"),
+        ("deaf", "true"),
+        ("late", "sleep 12; echo got a"),
+    ];
+    let rest = r"
+faults: [{ do: churn, hosts: [deaf, late], online: 6s, offline: 1s, between: 0s..7s }]
+measures: { spread: { from: 'publish (\w+)', to: 'got (\w+)' } }
+";
+    let bench = Bench::default();
+    bench.run(&scripts(&hosts, rest), "run", "").expect(0);
+    assert_eq!(bench.output("run", "late", "stdout"), "got a\n");
+    assert_eq!(tally(&measures(&bench, "run")["spread"]), [1, 2, 0, 0, 0]);
+}
+
+#[test]
 fn hosts_that_number_their_own_requests_are_not_mixed_up() {
     let hosts = [
         ("a", "sleep 1; echo ask 1; sleep 1; echo answer 1; echo ask 1; sleep 3; echo answer 1"),

@@ -1,8 +1,8 @@
 //! Pairs the lines that begin spans with those that end them.
 //!
 //! A line ends its host's own open span with that id. If there is none, it ends the first that any host began with
-//! that id, once for each host. A span that is never ended is held against its host only if that was up, and the run
-//! went on, for as long as the span may take: `within`, or else the longest sample.
+//! that id, once for each host. A span that is not ended before its host goes down, or never, is held against the host
+//! only if that was up, and the run went on, for as long as the span may take: `within`, or else the longest sample.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,12 +23,15 @@ struct Pairing<'a> {
     tally: Tally,
     /// The earliest time by which one of the samples had to end.
     first_deadline: Instant,
+    /// When those spans began that the present host has ended only after it was down.
+    interrupted: Vec<Instant>,
 }
 
 /// What a host has left undone.
 struct Remainder<'a> {
     /// When it began those of its own that it never ended.
     open: Vec<Instant>,
+    interrupted: Vec<Instant>,
     /// The ids that it has begun or ended.
     seen: BTreeSet<&'a [u8]>,
 }
@@ -42,8 +45,9 @@ pub fn pair(
     ended: Instant,
 ) -> (Vec<f64>, Tally, bool) {
     let marks = |host: HostId| &hosts[host.index()].gathered[place].marks;
-    let (samples, tally) = Default::default();
-    let mut pairing = Pairing { measure, rules, samples, tally, first_deadline: Instant::NEVER };
+    let (samples, tally, interrupted) = Default::default();
+    let mut pairing =
+        Pairing { measure, rules, samples, tally, first_deadline: Instant::NEVER, interrupted };
     let mut origins = Origins::new();
     for host in (0..hosts.len() as u32).map(HostId).filter(|_| !rules.same_host) {
         for mark in marks(host).iter().filter(|mark| mark.is_start) {
@@ -61,10 +65,12 @@ pub fn pair(
     let Pairing { samples, mut tally, first_deadline, .. } = pairing;
     let longest = samples.iter().copied().reduce(f64::max).map_or(0, |longest| longest as u64);
     let allowed = rules.within.unwrap_or(Span::from_nanos(longest));
-    for (downtime, Remainder { open, seen }) in remainders {
+    for (downtime, Remainder { open, interrupted, seen }) in remainders {
         let unseen = origins.iter().filter(|(id, _)| !seen.contains(*id)).map(|(_, first)| first.0);
         let own = open.into_iter().filter(|_| rules.same_host);
-        for start in own.chain(unseen).filter(|start| measure.between.contains(start)) {
+        for start in
+            own.chain(unseen).chain(interrupted).filter(|start| measure.between.contains(start))
+        {
             if downtime.touches(start..=start + allowed) {
                 tally.away += 1;
             } else if start + allowed > ended {
@@ -105,7 +111,7 @@ impl Pairing<'_> {
             }
         }
         abandoned.extend(open.into_values());
-        Remainder { open: abandoned, seen }
+        Remainder { open: abandoned, interrupted: std::mem::take(&mut self.interrupted), seen }
     }
 
     fn end(&mut self, start: Instant, end: Instant, downtime: &Downtime) {
@@ -114,7 +120,7 @@ impl Pairing<'_> {
         }
         let deadline = self.rules.within.map_or(Instant::NEVER, |within| start + within);
         if downtime.touches(start..=end.min(deadline)) {
-            self.tally.away += 1;
+            self.interrupted.push(start);
         } else if end > deadline {
             self.tally.missed += 1;
         } else {

@@ -334,3 +334,32 @@ hosts:
     bench.tidelock("trace peers run").expect(0).says("4 hosts, 4 pairs");
     bench.tidelock("trace syscalls run --host relay0").expect(0).says("<relay1:7000>");
 }
+
+#[test]
+fn a_datagram_arrives_only_if_all_its_fragments_do() {
+    let scenario = r#"
+general: { stop_time: 20s }
+hosts:
+  sender:
+    loss: 15%
+    processes:
+      - path: python3
+        args: [-c, 'import os, socket, time; s = socket.socket(type=2); [(time.sleep(1), s.sendto(b"%02d" % n + os.urandom(4998), ("sink", 9))) for n in range(1, 13)]']
+  sink:
+    processes:
+      - path: python3
+        args: [-uc, 'import socket; s = socket.socket(type=2); s.bind(("", 9)); [print(int(s.recv(9999)[:2])) for _ in range(99)]']
+        expected_final_state: running
+"#;
+    let bench = Bench::default();
+    bench.run(scenario, "run", "--payloads").expect(0);
+    let read = bench.output("run", "sink", "stdout");
+    let read = BTreeSet::from_iter(read.lines().map(|line| line.parse::<u32>().unwrap()));
+    assert!((2..=9).contains(&read.len()), "{read:?}");
+    for second in 1..=12 {
+        let hop = &rows(&bench, &format!("follow run --host sender --at {second}s"))[0];
+        assert_eq!(hop["bytes"], 5000, "{hop}");
+        assert_eq!(hop["end"] != "lost", read.contains(&second), "{hop}");
+        assert_eq!(hop["read_ns"].is_u64(), read.contains(&second), "{hop}");
+    }
+}

@@ -180,7 +180,7 @@ impl Follower<'_> {
             let mut packets = Vec::from_iter(&stream.packets);
             packets.sort_by_key(|(packet, _)| distance(packet.at, *at));
             for (packet, carried) in packets.into_iter().take(1024) {
-                let piece = piece(carried.clone());
+                let piece = piece(carried.clone()).as_delivered();
                 let read = if is_written || stream.leg.is_tcp {
                     None
                 } else {

@@ -132,7 +132,7 @@ impl Witness {
 }
 
 pub(super) fn of(piece: &Piece, sender: &Witness, receiver: &Witness) -> Passage {
-    let Piece { stream, range } = piece;
+    let piece @ Piece { stream, range } = &piece.as_delivered();
     let sent_ns = piece.packets().next().map_or(Instant::ZERO, |(packet, _)| packet.at);
     let moving =
         |byte: usize| move |(_, moved): &(Instant, Range<i64>)| moved.contains(&(byte as i64));

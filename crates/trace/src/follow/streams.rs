@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
+use etherparse::{Ipv4HeaderSlice, UdpHeader};
 use tidelock_protocol::HostId;
 
+use super::distance;
 use super::payloads::{Payloads, Stored};
 use crate::Result;
 use crate::connections::Leg;
@@ -33,7 +35,28 @@ pub(super) struct Piece {
     pub range: Range<usize>,
 }
 
+/// The addresses and the identification that the fragments of one IPv4 datagram share.
+type DatagramId = ([u8; 4], [u8; 4], u16);
+
+impl Stream {
+    fn add(&mut self, packet: Stored, start: usize, payload: &[u8]) {
+        let range = start..start + payload.len();
+        if !payload.is_empty() {
+            self.bytes.resize(self.bytes.len().max(range.end), 0);
+            self.bytes[range.clone()].copy_from_slice(payload);
+            self.packets.push((packet, range));
+        }
+    }
+}
+
 impl Piece {
+    /// A datagram arrives whole or not at all, so a part of one becomes all of it.
+    pub fn as_delivered(&self) -> Self {
+        let Stream { leg, bytes, .. } = &*self.stream;
+        let range = if leg.is_tcp { self.range.clone() } else { 0..bytes.len() };
+        Self { stream: self.stream.clone(), range }
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.stream.bytes[self.range.clone()]
     }
@@ -51,10 +74,23 @@ impl Piece {
     }
 }
 
-/// Returns the streams from one host to another. Only the first fragment of a datagram has ports, and so is among them.
+/// If these are the `headers` of a fragment, returns its datagram, and its place in bytes within that.
+fn fragment(headers: &[u8]) -> Option<(DatagramId, usize)> {
+    let ip = Ipv4HeaderSlice::from_slice(headers).ok().filter(|ip| ip.is_fragmenting_payload())?;
+    let id = (ip.source(), ip.destination(), ip.identification());
+    Some((id, usize::from(ip.fragments_offset().value()) * 8))
+}
+
+/// Returns the streams from one host to another.
 pub(super) fn read(payloads: &Payloads, pair: [HostId; 2]) -> Result<Streams> {
     let (mut streams, mut latest) = (Vec::<Stream>::new(), BTreeMap::<Leg, usize>::new());
+    // Only the first fragment of a datagram has ports, and others may overtake it.
+    let (mut fragmented, mut later) = (BTreeMap::<DatagramId, Vec<usize>>::new(), Vec::new());
     payloads.read(pair, |packet, headers, payload| {
+        let fragment = fragment(headers);
+        if let Some((id, start @ UdpHeader::LEN..)) = fragment {
+            later.push((id, packet, start - UdpHeader::LEN, payload.to_vec()));
+        }
         let Some(headers) = Headers::parse(headers) else { return };
         let Some(leg) = Leg::of(pair[0], pair[1], &headers) else { return };
         let base = if let Transport::Tcp(tcp) = headers.transport { tcp.sequence } else { 0 };
@@ -70,13 +106,17 @@ pub(super) fn read(payloads: &Payloads, pair: [HostId; 2]) -> Result<Streams> {
         });
         // A retransmission may begin before the first byte that is known.
         let payload = payload.get((-offset).max(0) as usize..).unwrap_or_default();
-        let (stream, start) = (&mut streams[place], offset.max(0) as usize);
-        let range = start..start + payload.len();
-        if !payload.is_empty() {
-            stream.bytes.resize(stream.bytes.len().max(range.end), 0);
-            stream.bytes[range.clone()].copy_from_slice(payload);
-            stream.packets.push((packet, range));
+        streams[place].add(packet, offset.max(0) as usize, payload);
+        if let Some((id, _)) = fragment.filter(|_| !leg.is_tcp) {
+            fragmented.entry(id).or_default().push(place);
         }
     })?;
+    for (id, packet, start, payload) in later {
+        // An identification is used again in time.
+        let gap = |&place: &usize| distance(streams[place].packets[0].0.at, packet.at);
+        if let Some(place) = fragmented.get(&id).into_iter().flatten().copied().min_by_key(gap) {
+            streams[place].add(packet, start, &payload);
+        }
+    }
     Ok(streams.into_iter().map(Rc::new).collect())
 }

@@ -80,5 +80,5 @@ An independent test ran three more set-ups from the manual alone, with Debian's 
 - QuickTun 2.2.6 kept one through a move with a gap of 5 s, and a new address. With its default of TAP it stopped by name.
 - BIRD's Babel found a way round a partition among four routers, and then round a power cut and a new address.
 
-That test also wrote about three million odd packets into tunnels, among changes of MTUs and routes, and no kernel panicked. It found [two](bugs/edge-guessed-the-receiver.md)
+That test also wrote about three million odd packets into tunnels, among changes of MTUs and routes, and no kernel panicked. Its main findings were [two](bugs/edge-guessed-the-receiver.md)
 [bugs](bugs/router-without-a-process-forwarded-nothing.md), both with hosts as routers.

@@ -162,6 +162,7 @@ fn what_the_network_lacks_stops_by_name() {
     let sctp = "import socket; socket.socket(2, 1, 132).connect(('127.0.0.1', 9))";
     for (path, arguments, feature) in [
         ("ip", vec!["link", "add", "type", "veth"], "sendmsg:RTM_NEWLINK"),
+        ("ip", vec!["route", "add", "1/8", "dev", "lo", "congctl", "bbr"], "sendmsg:RTM_NEWROUTE"),
         ("ip", vec!["tuntap", "add", "mode", "tap"], "ioctl:IFF_TAP"),
         ("busybox", vec!["arp", "-s", "10.0.0.1", "2:0:0:0:0:1"], "ioctl:SIOCSARP"),
         ("python3", vec!["-c", sctp], "connect:IPPROTO_SCTP"),

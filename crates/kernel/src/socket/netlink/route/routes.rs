@@ -166,10 +166,10 @@ fn parse(request: &Request) -> Result<(RtMsg, Route)> {
     };
     let metrics = request.attribute::<RtMsg>(RTA_METRICS as u16).unwrap_or_default();
     for (name, bytes) in attributes_in(metrics) {
-        let value = u32::read_from_prefix(bytes).map_err(|_| Errno::EINVAL)?.0;
+        let value = u32::read_from_prefix(bytes).map(|it| it.0).map_err(|_| Errno::EINVAL);
         match name {
-            _ if name == RTAX_MTU as u16 => route.mtu = value.min(65_520),
-            _ if name == RTAX_ADVMSS as u16 => route.advertised_mss = value.min(65_495),
+            _ if name == RTAX_MTU as u16 => route.mtu = value?.min(65_520),
+            _ if name == RTAX_ADVMSS as u16 => route.advertised_mss = value?.min(65_495),
             _ => return Err(lacking(request)),
         }
     }

@@ -142,6 +142,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [computing-job-passes](computing-job-passes.md): A run passed while a daemon was still computing
 - [config-map-is-writable](config-map-is-writable.md): Config map is writable
 - [config-vanishes-under-others-mount](config-vanishes-under-others-mount.md): A ConfigMap's file vanished under another container's mount
+- [confirmed-process-lives-on](confirmed-process-lives-on.md): A confirmed host's process lived on, and took the next host's turns
 - [container-cpu-limit-silent](container-cpu-limit-silent.md): A container's limit on CPU time never fired
 - [container-outlives-command](container-outlives-command.md): Container outlives command
 - [containers-share-one-processor](containers-share-one-processor.md): Runs in separate containers pin themselves to the same processors
@@ -245,6 +246,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [empty-grep-fails-client](empty-grep-fails-client.md): A `grep` that matched nothing failed a correct client
 - [empty-version-args-dropped](empty-version-args-dropped.md): A written-out version lost its `args: []`
+- [emulated-spin-is-slow](emulated-spin-is-slow.md): A spin loop with `rcpps`, `fsin` or `xgetbv` in generated code took seconds
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [encoded-prefixes-collide](encoded-prefixes-collide.md): The prefixes `a b` and `a%20b` were one store
@@ -416,6 +418,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [home-far-from-its-router](home-far-from-its-router.md): A host lay an ocean away from its own NAT
 - [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
 - [hung-after-restart-passes-liveness](hung-after-restart-passes-liveness.md): A server that hung after its restart passed
+- [hung-disk-spares-reads](hung-disk-spares-reads.md): A hung disk served reads that no cache could have had
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
 - [hung-keeper-not-skipped](hung-keeper-not-skipped.md): `--without` didn't skip a keeper whose disk hung
 - [hung-keeper-takes-upload](hung-keeper-takes-upload.md): A sweep waited for ever on a keeper whose disk hung
@@ -500,9 +503,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-helper-blamed-under-chaos](killed-helper-blamed-under-chaos.md): A helper that was slow to obey was blamed
 - [killed-pull-leaves-draft](killed-pull-leaves-draft.md): Killed pull leaves draft
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
+- [killed-submitter-loses-freed-input](killed-submitter-loses-freed-input.md): A killed submitter could leave a store without an input
+- [known-cycle-hides-another](known-cycle-hides-another.md): A known anomaly of transactions hid another
 - [known-doubt-excuses-every-run](known-doubt-excuses-every-run.md): A server that answered no read passed the night
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [known-issues-empty](known-issues-empty.md): The known issues list nothing
+- [known-reports-hide-another](known-reports-hide-another.md): Sixteen known reports hid a new one
 - [kubelet-differs](kubelet-differs.md): Four pods passed that fail under the kubelet
 - [kubernetes-liveness](kubernetes-liveness.md): Kubernetes liveness
 - [kubernetes-unready-pods](kubernetes-unready-pods.md): Kubernetes unready pods
@@ -637,10 +643,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [named-errors-unrecognised](named-errors-unrecognised.md): Go's logged panics and MariaDB's errors were not taken to name the disk
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [named-process-passes](named-process-passes.md): A named Python process could die unheard
+- [namesake-stops-fleet-sweep](namesake-stops-fleet-sweep.md): A file that no guest had asked for stopped a fleet's sweep
 - [namesake-stops-sweep](namesake-stops-sweep.md): A file that no guest had asked for stopped a sweep
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [nap-proof-stalls-poller](nap-proof-stalls-poller.md): Proving a poller idle cost far more than its polls
 - [narrow-hold-silences-host](narrow-hold-silences-host.md): A hold on one port silenced its whole host
+- [nat-deaf-with-orders](nat-deaf-with-orders.md): A NAT dropped every packet if some process could give orders
 - [native-loop-is-late](native-loop-is-late.md): A limit: under `execution: native`, a loop of many calls sees its event late
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
 - [near-cpu-timer-silent](near-cpu-timer-silent.md): Profiling timers and a low `RLIMIT_CPU` didn't fire by default
@@ -700,6 +708,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
 - [overlapping-crashes-stay-reachable](overlapping-crashes-stay-reachable.md): Crashes that overlapped gave no EHOSTUNREACH
+- [overlapping-orders-disagree](overlapping-orders-disagree.md): Two orders for the same seeds showed different rates
 - [override-keeps-condition](override-keeps-condition.md): Override keeps condition
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
 - [own-address-goes-stale](own-address-goes-stale.md): A moved host's server was started with the old address
@@ -875,6 +884,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [replica-has-services-name](replica-has-services-name.md): A replica had another service's name
 - [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide was not heard
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
+- [report-hides-named-hosts](report-hides-named-hosts.md): The report hid the hosts that a failure names, and called idle connections stopped
 - [report-multiplies-name](report-multiplies-name.md): `report` repeated a forged name for each seed
 - [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
 - [rerun-hides-rebuild](rerun-hides-rebuild.md): An old rerun confirms files that have changed
@@ -887,6 +897,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [restart-opens-backup](restart-opens-backup.md): An OSD that was started again took a backup past the gate
 - [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
+- [restarted-relays-restart-run](restarted-relays-restart-run.md): A relay that made a new key after a crash had the run begin again
 - [restore-outruns-guard](restore-outruns-guard.md): Restoring a snapshot went far beyond the budget
 - [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
 - [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
@@ -896,6 +907,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [retire-waits-for-dead-twin](retire-waits-for-dead-twin.md): Retiring a dead shelf waited for another dead one
 - [retried-spinner-two-digests](retried-spinner-two-digests.md): A retried spinner had a digest for each number of workers
 - [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
+- [returning-journal-deletes-new-store](returning-journal-deletes-new-store.md): A skipped journal's return deleted a store that had been begun again
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
@@ -904,6 +916,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
 - [rollback-at-end-passes](rollback-at-end-passes.md): A sweep passed with results that had gone back
 - [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
+- [rollback-revives-deleted-store](rollback-revives-deleted-store.md): A deleted store came back after a rollback of all keepers
 - [rollback-strands-sweep](rollback-strands-sweep.md): A sweep waited for an order that had gone back
 - [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counted as finished until something read it
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
@@ -931,6 +944,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [screened-seed-never-rerun](screened-seed-never-rerun.md): A higher `--rerun-percent` passed over seeds that had kept no trace
 - [screened-seed-waits-unseen](screened-seed-waits-unseen.md): A screened seed that waited for a file was run without end
+- [screens-failure-lost-to-a-kill](screens-failure-lost-to-a-kill.md): A screen's failure was lost if its worker was killed, or if a checker had found it
 - [screens-failure-lost-to-a-second-try](screens-failure-lost-to-a-second-try.md): A screen's failure was lost if its exact run gave no result
 - [script-allowance-covers-any-daemon](script-allowance-covers-any-daemon.md): A script's allowance covered any daemon
 - [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
@@ -968,6 +982,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
 - [shared-copies-part-at-power-cut](shared-copies-part-at-power-cut.md): A power cut parted the copies of a shared volume
 - [shared-folder-rename-hides-writes](shared-folder-rename-hides-writes.md): A renamed shared folder hid another's writes
+- [shared-folder-time-seen-once](shared-folder-time-seen-once.md): A single look at a shared folder's time could miss another service's change
 - [shared-folder-time-stands](shared-folder-time-stands.md): A shared folder's time missed another's renames and removals
 - [shared-folder-watch-misses](shared-folder-watch-misses.md): A watch on a shared folder missed changes of its files
 - [shared-hard-link-hides-change](shared-hard-link-hides-change.md): A hard link hides a change in a shared volume
@@ -982,10 +997,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shared-store-never-races](shared-store-never-races.md): A stalled job was never raced while its store had other work
 - [shared-under-two-names](shared-under-two-names.md): A volume under two names was not shared
 - [shared-volume-seeded-apart](shared-volume-seeded-apart.md): Each copy of a shared volume started with its own image's files
+- [shared-zeros-are-not-resident](shared-zeros-are-not-resident.md): Shared memory that was filled with zeros didn't count as resident
 - [shebang-script-drops-status](shebang-script-drops-status.md): A script that was run by its `#!` line dropped its server's status
 - [shebang-subshell-fails-server](shebang-subshell-fails-server.md): A subshell that had found nothing failed a healthy server
 - [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
 - [shelf-passes-for-keeper](shelf-passes-for-keeper.md): A shelf's certificate passed for a keeper's
+- [shelf-start-waits-for-others-writes](shelf-start-waits-for-others-writes.md): A shelf's start waited for other programs' writes
 - [shell-goes-back-silently](shell-goes-back-silently.md): A shell began earlier than it was asked to
 - [shell-has-old-variables](shell-has-old-variables.md): A shell had the old version's variables
 - [shell-sets-off-faults](shell-sets-off-faults.md): A shell's calls set off faults
@@ -1075,6 +1092,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stale-stack-in-last-instant](stale-stack-in-last-instant.md): gdb showed a stale stack for a crash in the last instant of a `stop_after`
 - [stale-worker-mixes-files](stale-worker-mixes-files.md): A worker ran a new sweep with an old sweep's files
 - [stall-hides-last-words](stall-hides-last-words.md): A stall in a process's last line misled `explain`
+- [stall-restarts-run](stall-restarts-run.md): 50 ms of unseen CPU time had a whole run begin again
 - [stalled-control-two-digests](stalled-control-two-digests.md): A control that ran out of real time gave a slow machine another digest
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
@@ -1151,6 +1169,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [thousands-comma-from-zero](thousands-comma-from-zero.md): `--seeds 0..2,000` swept three seeds
 - [thousands-comma-sweeps-three](thousands-comma-sweeps-three.md): `--seeds 1..2,000` swept three seeds
 - [thousands-read-as-list](thousands-read-as-list.md): `--seeds 1..2,500` swept three seeds
+- [tight-budget-ends-forks](tight-budget-ends-forks.md): A process that forked under a tight budget ended the run
 - [tight-keeper-stalls-sweep](tight-keeper-stalls-sweep.md): An elected keeper with little room held up sweeps
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost

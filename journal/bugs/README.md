@@ -242,6 +242,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [early-worker-misses-postponed](early-worker-misses-postponed.md): A worker that came during an election got no postponed seed
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [echoed-complaint-passes](echoed-complaint-passes.md): A subshell's echoed complaint passes
+- [edge-guessed-the-receiver](edge-guessed-the-receiver.md): An edge with a bandwidth handed packets to the wrong host
 - [emptied-bucket-stays-finished](emptied-bucket-stays-finished.md): Seeds stayed finished after their fleet's bucket was emptied
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [empty-grep-fails-client](empty-grep-fails-client.md): A `grep` that matched nothing failed a correct client
@@ -331,6 +332,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [fork-advice-skips-chaos](fork-advice-skips-chaos.md): A hunt advised a fork that came after all chaos
 - [fork-after-the-end](fork-after-the-end.md): A sweep passed whose runs all ended before their fork
 - [fork-freezes-workload](fork-freezes-workload.md): After a fork, every seed made the same operations
+- [forked-comparison-claims-noise](forked-comparison-claims-noise.md): A comparison of forks called noise a difference
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
 - [forks-multiply-memory-limit](forks-multiply-memory-limit.md): Forks and untouched memory broke a container's limit
 - [forks-order-alike](forks-order-alike.md): All the seeds of a fork ordered the same faults
@@ -524,6 +526,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
 - [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
 - [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
+- [late-end-excuses-missed-span](late-end-excuses-missed-span.md): A host that got a message after its reboot was excused for having missed it
 - [late-entry-reorders-triggers](late-entry-reorders-triggers.md): A later entry swapped two earlier faults
 - [late-file-mixes-builds](late-file-mixes-builds.md): A late seed could read a file of a newer build
 - [late-goodbye-hides-disk-error](late-goodbye-hides-disk-error.md): A server that took 200 ms to give up was blamed
@@ -590,9 +593,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-panic-hides-disk-error](long-panic-hides-disk-error.md): A long stack hid the error that a panic had named
 - [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
 - [long-read-from-full-keeper](long-read-from-full-keeper.md): A long read from a full keeper never ended
+- [long-within-passes-reached](long-within-passes-reached.md): `reached: 99%..` passed with one host in ten
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-build-stalls-sweep](lost-build-stalls-sweep.md): A sweep waited for a build that only it could upload
+- [lost-fragment-blames-receiver](lost-fragment-blames-receiver.md): `trace follow` blamed the receiver for a lost fragment
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-layer-blames-rerun](lost-layer-blames-rerun.md): A run that was lost with its list of files was called nondeterministic
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
@@ -926,6 +931,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rotten-pull-never-mended](rotten-pull-never-mended.md): A damaged pull was never mended
 - [rotten-result-never-remade](rotten-result-never-remade.md): A large result that had rotted was not made again
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
+- [route-with-bbr-was-invalid](route-with-bbr-was-invalid.md): A route with `congctl bbr` got `EINVAL`, and didn't stop the run
+- [router-without-a-process-forwarded-nothing](router-without-a-process-forwarded-nothing.md): A router with no process ignored its `sysctls`
 - [rseq-cpu-not-rewritten](rseq-cpu-not-rewritten.md): A correct MongoDB crashed, since a thread's `rseq` area was not rewritten
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
 - [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
@@ -972,6 +979,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [service-variables-missing](service-variables-missing.md): Service variables missing
 - [service-without-pods-answers](service-without-pods-answers.md): Service without pods answers
 - [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
+- [setting-hides-broken-yaml](setting-hides-broken-yaml.md): `--set` blamed a missing parameter for broken YAML
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
 - [shared-append-follows-name](shared-append-follows-name.md): Appends to a rotated shared log went to the new file

@@ -98,3 +98,18 @@ fn an_end_that_the_scenario_asks_for_costs_no_restart() {
     let [said] = agrees(&bench, &scenario, 0, ["--workers 1 --no-pack"]);
     assert!(!said.contains("again"), "{said}");
 }
+
+/// The hog's region runs ahead, and so reaches a turn that the true run doesn't have.
+#[test]
+fn memory_that_only_a_lost_bet_needs_hides_no_named_error() {
+    let bench = Bench::with_program("late_trouble");
+    let scenario = r#"general: { stop_time: 3s, memory_budget: 60 MiB }
+network: { graph: { type: gml, inline: 'graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 latency "300 ms" ]
+  edge [ source 0 target 0 latency "1 ms" ] edge [ source 1 target 1 latency "1 ms" ] ]' } }
+hosts:
+  a: { network_node_id: 1, processes: [{ path: ./late_trouble, args: stop 1000 }] }
+  b: { network_node_id: 0, execution: native, processes: [{ path: ./late_trouble, args: hog 1100 }] }
+  idle: { count: 100, network_node_id: 0..1, processes: [{ path: 'true' }] }"#;
+    let [said] = agrees(&bench, scenario, 3, ["--workers 1"]);
+    assert!(said.contains(PAST_THE_END), "{said}");
+}

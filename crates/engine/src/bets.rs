@@ -79,7 +79,9 @@ impl Bets {
     pub fn doubt(&self, error: Error) -> Error {
         let is_any_ahead = self.has_regions || self.has_extended_turn.load(Relaxed);
         match error {
-            Error::Guest(_) | Error::Input(_) if is_any_ahead => Change::RunNoHostAhead.into(),
+            Error::Guest(_) | Error::Input(_) | Error::OverBudget(_) if is_any_ahead => {
+                Change::RunNoHostAhead.into()
+            }
             _ => error,
         }
     }

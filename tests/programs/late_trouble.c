@@ -1,11 +1,14 @@
-// late_trouble stop|hog MS: wakes often until then, and then makes a call that stops the run, or takes a GiB of memory.
+// late_trouble stop|hog MS: wakes often until then. Then it makes a call that stops the run, or fills shared memory,
+// which can't be parked, and never pauses again.
+#include <sys/mman.h>
+
 #include "guest.h"
+
+enum { BYTES = 400 << 20 };
 
 int main(int, char **words) {
     for (long left_ms = atol(words[2]); left_ms > 0; left_ms -= 5) usleep(5000);
     if (!strcmp(words[1], "stop")) syscall(SYS_kexec_load + 1000);
-    uint64_t state = 1, count = 1 << 27, *numbers = malloc(count * sizeof *numbers);
-    // These don't compress.
-    for (uint64_t index = 0; index < count; index++) numbers[index] = state = state * 6364136223846793005 + 1;
-    return numbers[state % count] == 0;
+    volatile char *bytes = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    for (long place = 0;; place = (place + 4096) % BYTES) bytes[place]++;
 }

@@ -103,7 +103,7 @@ fn an_end_that_the_scenario_asks_for_costs_no_restart() {
 #[test]
 fn memory_that_only_a_lost_bet_needs_hides_no_named_error() {
     let bench = Bench::with_program("late_trouble");
-    let scenario = r#"general: { stop_time: 3s, memory_budget: 60 MiB }
+    let scenario = r#"general: { stop_time: 3s, memory_budget: 200 MiB }
 network: { graph: { type: gml, inline: 'graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 latency "300 ms" ]
   edge [ source 0 target 0 latency "1 ms" ] edge [ source 1 target 1 latency "1 ms" ] ]' } }
 hosts:

@@ -28,11 +28,11 @@ SECTIONS {
     PROVIDE(counters_start = ADDR(.counters));
     PROVIDE(counters_end = ALIGN(4096));
 
-    . = 0x6f0000800000;
+    . = 0x6f0000c00000;
     /* The stack comes first, so that running off its end faults. */
     .data : { *(.bss.stack) *(.data .data.*) *(.bss .bss.*) } :data
     data_end = .;
-    . = 0x6f00008ffff0;
+    . = 0x6f0000cffff0;
     fence_count = .;
     .fences (NOLOAD) : { . += 16; } :data
 

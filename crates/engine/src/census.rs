@@ -22,7 +22,7 @@ const MIN_CPU: Duration = Duration::from_millis(1);
 /// Keeping up with what forked processes share takes at most this share of one processor.
 const SHARING_SHARE: u32 = 200;
 /// All guests share a copy of the shim's code and of the start of the world, which is no larger than this.
-const MAX_COMMON_BYTES: u64 = 2 * CODE_BYTES;
+const MAX_COMMON_BYTES: u64 = CODE_BYTES + (8 << 20);
 /// A process that shares this much more than that has forked, or was forked.
 const FORKED_BYTES: u64 = 1 << 20;
 

@@ -62,7 +62,7 @@ impl Region {
 const MIB: u64 = 1 << 20;
 
 /// The shim's code and constants come first, then its stack and data.
-pub const CODE_BYTES: u64 = 8 * MIB;
+pub const CODE_BYTES: u64 = 12 * MIB;
 const IMAGE_BYTES: u64 = CODE_BYTES + MIB;
 /// Two words of the shim's data, for the trampolines that count fences: the count, and a place to
 /// keep a register meanwhile.

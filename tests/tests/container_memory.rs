@@ -14,9 +14,8 @@ fn run(bench: &Bench, limit: &str, words: &[&str]) -> Ended {
     )
 }
 
-/// The limit is 64 MiB. `fill` writes zeros to so many MiB, and `together` calls a function in four children.
-fn python(script: &str) -> Ended {
-    const HEAD: &str = "
+/// `fill` writes zeros to so many MiB, and `together` calls a function in four children.
+const HEAD: &str = "
 import mmap, os, time
 def new(size, flags=mmap.MAP_PRIVATE): return mmap.mmap(-1, size << 20, flags)
 def fill(memory, size): memory[:size << 20:4096] = bytes(size << 8); return memory
@@ -25,6 +24,9 @@ def together(work):
         if os.fork() == 0: kept = work(); time.sleep(1); os._exit(0)
     assert all(os.wait()[1] == 0 for _ in range(4))
 ";
+
+/// The limit is 64 MiB.
+fn python(script: &str) -> Ended {
     run(&Bench::default(), "64 MiB", &["/usr/bin/python3", "-ISc", &format!("{HEAD}{script}")])
 }
 
@@ -51,6 +53,8 @@ fn memory_that_is_shared_or_given_back_counts_once() {
     for script in [
         "NORESERVE = 0x4000; a = fill(new(9000, mmap.MAP_PRIVATE | NORESERVE), 40); together(int)",
         "a = fill(new(40), 40); together(lambda: a[::4096])",
+        "POPULATE_READ = 22; new(200).madvise(POPULATE_READ)",
+        "import ctypes; FUTURE_ON_FAULT = 6; assert ctypes.CDLL(None).mlockall(FUTURE_ON_FAULT) == 0; fill(new(200), 40)",
         "a = new(500, mmap.MAP_SHARED); together(lambda: fill(a, 40))",
         "a = fill(new(40), 40); a.madvise(mmap.MADV_DONTNEED); fill(new(40), 40); fill(a, 40)",
         "a = fill(new(30), 20); b = new(1); a[0] = 7; a.resize(900 << 20); assert a[0] == 7; fill(a, 40)",
@@ -72,6 +76,17 @@ fn every_way_to_fill_memory_counts() {
     ] {
         python(script).expect(3).says("MemoryLimit");
     }
+}
+
+#[test]
+fn a_process_that_is_killed_stores_no_more() {
+    let script = "
+mark = new(1, mmap.MAP_SHARED); mark[0] = 1
+if os.fork() == 0: memory = new(70); memory[::4096] = b'x' * (70 << 8); mark[0] = 2; os._exit(0)
+os.wait(); print('mark', mark[0])";
+    let bench = Bench::default();
+    run(&bench, "64 MiB", &["/usr/bin/python3", "-ISc", &format!("{HEAD}{script}")]).expect(1);
+    bench.tidelock("trace output run").says("mark 1");
 }
 
 #[test]

@@ -119,6 +119,48 @@ fn a_partition_of_the_machine_cuts_off_each_address() {
 }
 
 #[test]
+fn each_has_its_own_mounts_where_its_image_has_no_folder() {
+    let script = |name| {
+        format!(
+            "for at in /z /opt/x/y; do test `ls $at` = {name}; done
+            for at in /own /scratch; do touch $at/{name}; sleep 1; test `ls $at` = {name}; done"
+        )
+    };
+    let keys = |name| {
+        let volumes = [format!("./{name}:/z"), format!("./{name}{name}:/opt/x/y"), "/own".into()];
+        json!({ "volumes": volumes, "tmpfs": "/scratch" })
+    };
+    let bench = bench_for(&[(&script("a"), keys("a")), (&script("b"), keys("b"))]);
+    for path in ["a/a", "aa/a", "b/b", "bb/b"] {
+        bench.write(path, "");
+    }
+    sweep_joined(&bench, "").expect(0);
+}
+
+#[test]
+fn each_keeps_its_networks() {
+    let asks = |name| format!("sleep 1; wget -qO- http://{name}/etc/hostname");
+    let serves = "exec busybox httpd -f -h /";
+    let datagram = "sleep 1; busybox timeout 1 busybox nslookup it c || :";
+    // `a` is in `front`, and `b` in `back`.
+    for (status, scripts, third) in [
+        (3, [&asks("b"), serves, serves], "front"),
+        (3, [serves, serves, &asks("b")], "front"),
+        (3, [serves, serves, &asks("a")], "back"),
+        (3, [serves, &asks("c"), serves], "front"),
+        (3, [serves, datagram, serves], "front"),
+        (0, [&asks("c"), serves, serves], "front"),
+        (0, [serves, serves, &asks("b")], "back"),
+        (0, [serves, &asks("c"), serves], "back"),
+    ] {
+        let services = scripts.into_iter().zip(["front", "back", third]);
+        let services = services.map(|(script, name)| (script, json!({ "networks": [name] })));
+        let ended = sweep_joined(&bench_for(&Vec::from_iter(services)), "").expect(status);
+        assert_eq!(ended.stdout.contains("SeparateNetworks"), status == 3, "{ended:?}");
+    }
+}
+
+#[test]
 fn replicas_are_never_joined() {
     let replicas = json!({ "volumes": ["v:/v"], "scale": 2 });
     let bench = bench_for(&[("flock /v sleep 5", with("v:/v")), ("flock /v sleep 5", replicas)]);

@@ -246,6 +246,12 @@ fn no_package_with_a_broken_part_passes() {
         (small.clone().with_script("a", "sleep 100000"), "the setup was never complete"),
         (small.clone().with_script("a", SETUP), "its container has ended"),
         (
+            Package::empty()
+                .with("a", "t/singleton_driver_x", "sleep 20; exit 1")
+                .with_script("a", &format!("{SETUP}; sleep 9")),
+            "t/singleton_driver_x runs to its end",
+        ),
+        (
             small
                 .clone()
                 .with_script("db", "busybox timeout 4 busybox httpd -f -h /usr/bin; sleep 100000"),
@@ -314,6 +320,19 @@ fn a_command_goes_down_with_its_container_and_waits_for_it() {
             all.iter().any(is_struck) && all.iter().any(|stay| !is_struck(stay)),
             "{fault}: {all:?}"
         );
+    }
+}
+
+#[test]
+fn a_command_counts_against_its_containers_memory() {
+    for (status, size) in [(0, "8M"), (1, "40M")] {
+        let fills = format!("exec busybox dd if=/dev/zero of=/dev/null bs={size} count=1");
+        let package = Package::empty().with_script("a", &format!("{SETUP}; sleep 100000"));
+        let bench = package.with("a", "t/singleton_driver_x", &fills).write_images();
+        let service = json!({ "image": "a", "mem_limit": "32m" });
+        bench.write("input.yaml", json!({ "services": { "a": service } }).to_string());
+        let ended = bench.sweep_input("", "1..1").expect(status);
+        assert_eq!(ended.stdout.contains("driver_x: killed by SIGKILL"), status == 1, "{ended:?}");
     }
 }
 

@@ -18,6 +18,8 @@ struct Tally {
     /// It has been started or awaited so many times more than it has been over.
     open: i64,
     has_ended: bool,
+    /// It has gone down with a container that never came back.
+    is_stranded: bool,
 }
 
 /// Returns what is still missing at the end of the run, and adds to `verdict` which commands have run.
@@ -29,8 +31,21 @@ pub fn judge(
     let Some(host) = scenario.composer() else { return Ok(Vec::new()) };
     let log = ComposerLog::read(draft.streams()?.records(host, resolved.world().name(host)))?;
     let (mut tallies, mut awaited) = (BTreeMap::<&str, Tally>::new(), None);
-    for Line { deed, command, .. } in log.lines() {
-        let tally = tallies.entry(command).or_default();
+    let is_early = |end: &tidelock_trace::summary::End| end.at < run_end.at;
+    let is_gone = |container: &str| {
+        let (name, place) = container.split_once('/')?;
+        let host = resolved.world().hosts().find(|&host| resolved.world().name(host) == name)?;
+        let mut starts = draft.hosts[host.index()].processes.iter();
+        starts.rfind(|start| place.parse() == Ok(start.planned))?.end.as_ref().map(is_early)
+    };
+    let mut has_last_begun = false;
+    for Line { deed, command, container, .. } in log.lines() {
+        let (tally, kind) = (tallies.entry(command).or_default(), Kind::of(command));
+        has_last_begun |= deed == Deed::Started && kind.is_some_and(Kind::is_last);
+        tally.is_stranded |= deed == Deed::Killed
+            && !has_last_begun
+            && kind.is_some_and(Kind::is_driver)
+            && is_gone(container) == Some(true);
         match deed {
             Deed::Awaited => awaited = Some(command),
             Deed::Started => tally.open += 1,
@@ -42,7 +57,8 @@ pub fn judge(
     // No seed is blamed for what it didn't choose. But what a run has waited for must come in some run.
     let has_list = scenario.checks().iter().any(|check| check.must_reach.is_some());
     for (&command, tally) in &tallies {
-        let is_owed = !has_list && (tally.has_ended || tally.open > 0 || awaited == Some(command));
+        let is_missed = tally.open > 0 || tally.is_stranded || awaited == Some(command);
+        let is_owed = !has_list && (tally.has_ended || is_missed);
         let claims =
             if is_owed { &mut verdict.sometimes } else { &mut verdict.tested.optional_assertions };
         claims.insert(
@@ -52,10 +68,9 @@ pub fn judge(
     }
 
     let starts = &draft.hosts[host.index()].processes;
-    let has_failed = |end: &tidelock_trace::summary::End| end.at < run_end.at;
     if starts
         .iter()
-        .any(|start| start.planned != SETUP_PLACE && start.end.as_ref().is_some_and(has_failed))
+        .any(|start| start.planned != SETUP_PLACE && start.end.as_ref().is_some_and(is_early))
     {
         return Ok(Vec::new());
     }

@@ -231,10 +231,11 @@ pub(super) fn resolved_path(kernel: &mut Kernel, root: &Dentry, path: &str) -> V
     let mut ends = (1..=path.len()).rev().filter(|&end| path.get(end).is_none_or(|&it| it == b'/'));
     let found = ends.find_map(|end| {
         let dir = Walk::unchecked(kernel, root).dentry(root.clone(), &path[..end], true).ok()?;
-        let above = if dir.parent().is_none() { Vec::new() } else { dir.path() };
-        dir.is_dir().then(|| [&above, &path[end..]].concat())
+        dir.is_dir().then_some((dir, end))
     });
-    found.unwrap_or(path)
+    let (dir, end) = found.unwrap_or((root.clone(), 0));
+    let above = if dir.parent().is_none() { Vec::new() } else { dir.path() };
+    [&above, &path[end..]].concat()
 }
 
 /// After a power cut, makes again those of the plan's files that were only in memory, and mounts

@@ -40,7 +40,9 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
                     return Err(Errno::EFAULT);
                 }
             }
-            Advice::Populate(_) => super::watch::populate(kernel, part),
+            Advice::Populate(_) => {
+                super::watch::populate(kernel, part, mapping.vm_flags.contains(VmFlags::SHARED));
+            }
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
                     look_before_discard(kernel, &part);

@@ -267,7 +267,7 @@ fn look(kernel: &mut Kernel) {
 pub fn bring_in(kernel: &mut Kernel, pages: Range<u64>) {
     kernel.platform.note_stores(pages.clone());
     kernel.spaces.memory_here().make_resident(pages.clone());
-    super::watch::populate(kernel, pages);
+    super::watch::populate(kernel, pages, true);
 }
 
 /// The caller is about to unmap or discard `pages`. If it has been asked about before, it may be asked for its peak.

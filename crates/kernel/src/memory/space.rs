@@ -56,6 +56,8 @@ pub struct AddressSpace {
     pub heap: Range<u64>,
     /// What `mlockall` asked of all later mappings.
     pub future_vm_flags: VmFlags,
+    /// It asked to lock their pages only as they are touched.
+    pub locks_on_fault: bool,
     /// The mode that `set_mempolicy` set.
     pub policy: u16,
     pub auxiliary_vector: Vec<[u64; 2]>,
@@ -116,6 +118,7 @@ impl Default for AddressSpace {
             is_counted: false,
             heap: 0..0,
             future_vm_flags: VmFlags::empty(),
+            locks_on_fault: false,
             policy: 0,
             auxiliary_vector: Vec::new(),
             arguments: 0..0,

@@ -154,9 +154,12 @@ pub fn admit_access(kernel: &mut Kernel, exception: &Exception) -> bool {
 }
 
 /// Linux would now bring in those of `pages` that can be read, as for `MAP_POPULATE` or `mlock`.
-pub(super) fn populate(kernel: &mut Kernel, pages: Range<u64>) {
+/// Private pages that it only reads aren't `charged` to the container.
+pub(super) fn populate(kernel: &mut Kernel, pages: Range<u64>, charged: bool) {
     let Some(watch) = &kernel.spaces.memory_here().watch else { return };
-    watch.footprint.get().inspect(|own| _ = own.open(kernel.platform, &pages));
+    if let Some(own) = watch.footprint.get().filter(|_| charged) {
+        own.open(kernel.platform, &pages);
+    }
     for (whole, view) in watch.views.borrow().overlapping(&pages) {
         let part = overlap(&(whole.start..view.end_of_source(whole)), &pages);
         if view.is_on_tmpfs() && !view.protection.is_empty() && !part.is_empty() {

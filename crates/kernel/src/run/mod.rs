@@ -122,7 +122,9 @@ impl Kernel {
                 if self.user.has_admitter() && memory::admit_access(self, &exception) =>
             {
                 self.debugger.retrying = Some((self.tid(), registers.rip));
-                if !self.spaces.memory_here().is_counted && !self.scheduler.is_stopped() {
+                // The store may have filled its container's memory.
+                let goes_on = !self.scheduler.is_stopped() && self.process().is_alive();
+                if goes_on && !self.spaces.memory_here().is_counted {
                     self.prepare_to_run();
                     return match self.is_metered().then(|| self.run_metered()).flatten() {
                         Some(next) => next,

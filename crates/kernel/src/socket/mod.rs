@@ -47,6 +47,7 @@ pub struct Sockets {
     inet: inet::channels::Channels,
     unix: unix::Table,
     flows: inet::policy::Flows,
+    reachable: inet::networks::Reachable,
     tuning: tuning::Tuning,
     tunnels: tunnel::Readers,
     netlink_ports: BTreeMap<u32, Rc<netlink::State>>,

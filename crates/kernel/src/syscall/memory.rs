@@ -87,8 +87,11 @@ fn mmap(
     let address = memory::map(kernel, placement, bytes, mapping);
     // Also if it is refused, since `mapping` may hold its file.
     filesystem::release_unmapped(kernel);
-    let is_locked =
-        (vm_flags | kernel.spaces.memory_here().future_vm_flags).contains(VmFlags::LOCKED);
+    let space = kernel.spaces.memory_here();
+    let is_locked = match space.future_vm_flags.contains(VmFlags::LOCKED) {
+        true => !space.locks_on_fault,
+        false => vm_flags.contains(VmFlags::LOCKED),
+    };
     if let Ok(start) = address
         && (is_locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE)
     {
@@ -384,7 +387,9 @@ fn mlockall(kernel: &mut Kernel, flags: u32) -> SyscallResult {
     if flags & (MCL_CURRENT | MCL_ONFAULT) == MCL_CURRENT {
         memory::bring_in(kernel, 0..USER_END);
     }
-    kernel.spaces.memory_here().future_vm_flags.set(VmFlags::LOCKED, flags & MCL_FUTURE != 0);
+    let space = kernel.spaces.memory_here();
+    space.future_vm_flags.set(VmFlags::LOCKED, flags & MCL_FUTURE != 0);
+    space.locks_on_fault = flags & MCL_ONFAULT != 0;
     Ok(0)
 }
 

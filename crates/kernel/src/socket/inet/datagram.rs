@@ -3,7 +3,7 @@
 use linux_raw_sys::net::*;
 use tidelock_net::{self as net, Family, Fault, Protocol};
 
-use super::{Inet, address, ancillary, policy};
+use super::{Inet, address, ancillary, networks, policy};
 use crate::network::Network;
 use crate::prelude::*;
 use crate::socket::interfaces;
@@ -66,11 +66,12 @@ pub fn send(
     {
         return Err(Errno::EINVAL.into());
     }
-    if kernel.plan.is_pod
+    if (kernel.plan.is_pod || networks::of_caller(kernel).is_some())
         && inet.protocol == Protocol::Udp
         && let Some(peer) = peer(kernel)
     {
         policy::guard_datagram(kernel, inet.id, peer);
+        networks::guard(kernel, peer);
     }
     let lent = message.buffer.lent_ahead(length);
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);

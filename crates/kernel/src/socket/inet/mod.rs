@@ -5,6 +5,7 @@ pub(super) mod address;
 pub(super) mod ancillary;
 pub(super) mod channels;
 mod datagram;
+pub(super) mod networks;
 pub(super) mod policy;
 pub(super) mod stream;
 
@@ -145,6 +146,10 @@ impl Inet {
         kernel.network.forget_forwards(self.id);
         let peer = kernel.network.forward(self.id, self.protocol, asked);
         policy::guard_connection(kernel, self.protocol, peer);
+        // A resolver connects a UDP socket to each address that it sorts, and sends nothing.
+        if self.protocol == Protocol::Tcp {
+            networks::guard(kernel, peer);
+        }
         peer
     }
 

@@ -8,7 +8,7 @@ use crate::task::Owner;
 pub fn on_growth(kernel: &mut Kernel) {
     let (place, owner) = (kernel.process().origin, kernel.process().owner);
     let limit = plan_of(kernel, place).and_then(|plan| plan.memory_limit_bytes);
-    if let Some(limit) = limit.filter(|_| owner == Owner::Service) {
+    if let Some(limit) = limit.filter(|_| matches!(owner, Owner::Service | Owner::Exec(_))) {
         crate::memory::limit_footprint(kernel, place, limit);
     }
 }

@@ -89,7 +89,7 @@ fn no_broken_mount_or_hook_passes() {
         ("{ name: site, mountPath: /site }, { name: site", "{ name: site", 1),
         ("mountPath: /data", "mountPath: /data, readOnly: true", 1),
         ("readOnlyRootFilesystem: false", "readOnlyRootFilesystem: true", 1),
-        ("memory: 64Mi", "memory: 64m", 3),
+        ("memory: 64Mi", "memory: 64m", 1),
         ("name: a-pause", "name: z-pause", 1),
         ("command: [id]", "command: [cat, /absent]", 1),
         (

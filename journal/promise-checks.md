@@ -683,8 +683,9 @@ They ran at `nice 10` on 12 shared cores, under a load of 200 to 650.
 | 4410 | **P45 was broken,** after 68 minutes and 80 of the 91 kinds. `shelf_fail_after_return` emptied a shelf of 16,972 copies, and killed the elected keeper. After 300 s, 3,559 blobs still lacked a copy |
 | 9127 | No verdict when this was written: 78 kinds had struck in 73 minutes, and the fleet had never been stuck |
 
-The repair of seed 4410 never stood still, but fell from 86 copies a second to 27 as the load rose. **It is not mended.** The audit gives each lost copy a look of its own, and two commits, and tends 32 blobs at a time.
-So with small blobs the rounds bound it, and not the shelves. The next attempt should take a copy's absence from the screening, and commit losses and new copies by the hundred.
+The repair of seed 4410 never stood still, but fell from 86 copies a second to 27 as the load rose. The audit gave each lost copy a look of its own, and two commits.
+It now [commits losses and new copies in batches](bugs/repair-waited-for-rounds.md). A short run of that kind alone (seed 4410, 120 s, five keepers, six emptied shelves, 2,400 plain runs) then **all held,** with the audit that stands by.
+Its shelves were far smaller, so it shows that the batches lose nothing, and not that they are quick enough. **The full check has not been repeated.**
 
 **The faults take the time, and not the last round.** The servers' 39 rounds come one after the other, each with its own waits and three seconds of a whole fleet, and take turns with the stories that break servers.
 They took about 90 s each under that load, and the 13 kinds above about 25 s. So even a quiet machine needs 20 minutes for them. To share the kinds among several fleets would be quicker, but each would have smaller stores and a shorter history, which is a lighter load.

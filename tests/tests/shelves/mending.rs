@@ -212,9 +212,13 @@ fn no_blob_is_lost_if_disks_are_replaced_on_the_word_of_the_status_under_load() 
 
 /// Returns a whole fleet with more copies than a status samples, and their files, two for each blob.
 fn with_many_copies() -> (Rig, Vec<std::path::PathBuf>) {
+    with_tiny_blobs(5000)
+}
+
+fn with_tiny_blobs(count: u64) -> (Rig, Vec<std::path::PathBuf>) {
     let rig = Rig::with_shelves(2);
     let (mut facts, mut files) = (Vec::new(), Vec::new());
-    for seed in 0..5000_u64 {
+    for seed in 0..count {
         facts.extend(forged_blob(seed, &["s1", "s2"], |copy, bytes| {
             write_copy(&rig, copy, bytes);
             files.push(rig.file(copy));
@@ -259,4 +263,30 @@ fn an_emptied_shelfs_copies_go_from_shelf_to_shelf() {
     assert!(!rig.log(Node::Keeper(0)).contains(r#""is_relayed":true"#));
     let report = report(&rig);
     assert!(lost > 0 && report["repaired_bytes"].as_u64() >= Some(lost * 600_000), "{report}");
+}
+
+/// With a commit for each loss and one for each new copy, the keepers' rounds would bound a repair.
+#[test]
+fn many_small_copies_that_are_lost_share_their_commits() {
+    const LOST: u64 = 1000;
+    let (mut rig, _) = with_tiny_blobs(LOST);
+    rig.kill(Node::Keeper(0));
+    rig.wipe(Node::Shelf(0));
+    let earlier_bytes = rig.log(Node::Keeper(0)).len();
+    rig.start(Node::Shelf(0));
+    rig.start(Node::Keeper(0));
+    let sizes_of_commits = || {
+        let log = rig.log(Node::Keeper(0)).split_off(earlier_bytes);
+        let lines = log.lines().filter(|line| line.contains("committed lost or new copies"));
+        let lines = lines.filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+        Vec::from_iter(lines.filter_map(|line| line["copies"].as_u64()))
+    };
+    for tenth in 1..=10 {
+        let recorded = LOST + LOST * tenth / 10;
+        eventually("the repair goes on", || sizes_of_commits().iter().sum::<u64>() >= recorded);
+    }
+    let commits = sizes_of_commits();
+    assert!(commits.len() as u64 <= LOST / 5, "{commits:?}");
+    rig.wait_until_whole();
+    rig.assert_all_are_there(LOST as usize);
 }

@@ -1,8 +1,9 @@
-//! Carries out the audit's steps for one blob. Each is harmless if it is repeated, or cut short.
+//! Carries out the audit's steps for one blob, or for a batch of small ones. Each is harmless if it is repeated, or cut short.
 
 use std::ops::Range;
 
 use futures_util::TryStreamExt;
+use futures_util::future::join_all;
 use tidelock_ledger::{BlobCopy, Body, Error, Fact, Reason, Result};
 use tidelock_ledger::{ByteStream, DeletionOrder, Hash, Id, checked};
 use tokio::sync::Notify;
@@ -11,36 +12,71 @@ use tracing::info;
 
 use super::inventory::{Blame, BlobKey, Depth, Verdict, lost};
 use super::steps::{Case, Step};
-use super::{Audit, PROBE_PATIENCE};
+use super::{Audit, LARGE_TRANSFER, PROBE_PATIENCE};
 use crate::Server;
 use crate::shelves::place;
 
+pub(super) const IS_MISSING: &str = "it is missing";
+
 impl Audit {
-    /// Returns when nothing more is to be done for the blob, or a step has failed.
+    /// Returns when nothing more is to be done for the blob, its next step belongs in a batch, or a step has failed.
     pub(super) async fn tend(&self, key: BlobKey) -> Result<()> {
-        while let Some(step) = self.next_step(key) {
+        while let Some(step) = self.next_step(key).filter(|step| !step.is_small_copy()) {
             match step {
                 Step::Examine(copy, depth) => _ = self.examine(key, &copy, depth).await?,
                 Step::Copy { source, shelves, count } => {
-                    self.copy(key, &source, shelves, count).await?;
+                    let turn = self.transfers.acquire_many(LARGE_TRANSFER).await;
+                    let copies = self.copy(key, &source, shelves, count).await?;
+                    drop(turn);
+                    self.record(key.sweep, copies).await?;
                 }
                 Step::GiveUp(copy) => {
-                    self.record(key, vec![lost(&copy, "its shelf is gone")]).await?
+                    self.record(key.sweep, vec![lost(&copy, "its shelf is gone")]).await?
                 }
                 Step::OrderDeletion(BlobCopy { id: copy, .. }) => {
                     self.require_uncontested(copy)?;
-                    self.record(key, vec![Body::Delete { copy, reason: Reason::Spare }]).await?;
+                    self.record(key.sweep, vec![Body::Delete { copy, reason: Reason::Spare }])
+                        .await?;
                 }
                 Step::Delete(order) => {
                     let note =
                         |_: &Error| self.inventory().kept_despite_order(key.sweep, order.copy());
                     self.delete(&order).await.inspect_err(note)?;
-                    self.record(key, vec![Body::Deleted { copy: order.copy().id }]).await?;
+                    self.record(key.sweep, vec![Body::Deleted { copy: order.copy().id }]).await?;
                 }
             }
             self.inventory().open_sweep(key.sweep).progressed_at = Instant::now();
         }
         Ok(())
+    }
+
+    /// Copies those of the busy `blobs` that still need it when their turn comes, and commits the new copies together.
+    /// If some fail, it returns the last error.
+    pub(super) async fn copy_batch(&self, sweep: Hash, blobs: &[Hash]) -> Result<()> {
+        let outcomes =
+            join_all(blobs.iter().map(|&blob| self.copy_in_turn(BlobKey { sweep, blob }))).await;
+        let (mut copies, mut ended) = (Vec::new(), Ok(()));
+        for outcome in outcomes {
+            match outcome {
+                Ok(more) => copies.extend(more),
+                Err(error) => ended = Err(error),
+            }
+        }
+        if !copies.is_empty() {
+            self.record(sweep, copies).await?;
+            self.inventory().open_sweep(sweep).progressed_at = Instant::now();
+        }
+        ended
+    }
+
+    async fn copy_in_turn(&self, key: BlobKey) -> Result<Vec<Body>> {
+        let _turn = self.transfers.acquire().await;
+        match self.next_step(key) {
+            Some(Step::Copy { source, shelves, count }) => {
+                self.copy(key, &source, shelves, count).await
+            }
+            _ => Ok(Vec::new()),
+        }
     }
 
     /// Fails until every sweep has been read, since any of them may name a copy that seems spare.
@@ -136,14 +172,14 @@ impl Audit {
         self.inventory().shelves[&copy.shelf].server.clone()
     }
 
+    /// Returns the new copies, which are still to be committed.
     async fn copy(
         &self,
         key: BlobKey,
         source: &BlobCopy,
         mut shelves: Vec<Server>,
         count: usize,
-    ) -> Result<()> {
-        let _turn = self.transfers.acquire().await;
+    ) -> Result<Vec<Body>> {
         fastrand::shuffle(&mut shelves);
         let (from, began) = (self.shelf_of(source), Instant::now());
         let transfer = |to, progress| self.wire.transfer(&from, source, to, progress);
@@ -154,7 +190,7 @@ impl Audit {
         if is_relayed {
             // That doesn't show which end is at fault. And the shelves may be unable to reach each other.
             if self.examine(key, source, Depth::Bytes).await? != Verdict::Present {
-                return Ok(());
+                return Ok(Vec::new());
             }
             let _turn = self.relays.acquire().await;
             let relay = |to, progress| self.wire.relay(&from, source, to, progress);
@@ -170,8 +206,7 @@ impl Audit {
             let (copies, bytes) = &mut self.inventory().repaired;
             (*copies, *bytes) = (*copies + 1, *bytes + source.bytes);
         }
-        self.record(key, placed.copies.into_iter().map(|(_, copy)| Body::Copy(copy)).collect())
-            .await
+        Ok(placed.copies.into_iter().map(|(_, copy)| Body::Copy(copy)).collect())
     }
 
     /// Records what a look at `copy` has `seen`. Fails if that is no verdict.
@@ -188,7 +223,7 @@ impl Audit {
             Ok(()) => (Verdict::Present, ""),
             Err(Error::Missing(_)) => {
                 self.inventory().missed(key.sweep, copy, Instant::now());
-                (Verdict::Absent, "it is missing")
+                (Verdict::Absent, IS_MISSING)
             }
             Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
             Err(_) if blame == Some(Blame::Copy) => (Verdict::Damaged, "its shelf can't read it"),
@@ -198,12 +233,18 @@ impl Audit {
             }
         };
         let news = self.inventory().news(key.sweep, copy, depth, verdict, problem);
-        self.record(key, news).await?;
+        self.record(key.sweep, news).await?;
         self.inventory().examined(key.sweep, copy, depth, verdict, began);
         Ok(verdict)
     }
 
-    async fn record(&self, key: BlobKey, bodies: Vec<Body>) -> Result<()> {
-        self.commit(bodies.into_iter().map(|body| Fact::of_sweep(key.sweep, body)).collect()).await
+    pub(super) async fn record(&self, sweep: Hash, bodies: Vec<Body>) -> Result<()> {
+        let is_of_repair = |body: &&Body| matches!(body, Body::Lost { .. } | Body::Copy(_));
+        let copies = bodies.iter().filter(is_of_repair).count();
+        self.commit(bodies.into_iter().map(|body| Fact::of_sweep(sweep, body)).collect()).await?;
+        if copies > 0 {
+            info!(copies, "committed lost or new copies");
+        }
+        Ok(())
     }
 }

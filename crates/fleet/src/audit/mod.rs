@@ -60,8 +60,10 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(3);
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 const READINESS_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// So many copies are made at once for each shelf, and so many of all pass through the keeper.
-const TRANSFERS_PER_SHELF: usize = 2;
+/// So many small copies are made at once for each shelf. A large one counts as several.
+const TRANSFERS_PER_SHELF: usize = 8;
+const LARGE_TRANSFER: u32 = 4;
+/// So many of all copies pass through the keeper.
 const RELAYS_AT_ONCE: usize = 4;
 
 struct Audit {

@@ -22,6 +22,8 @@ use crate::Server;
 
 /// A deletion that has failed so often is still tried, but nobody waits for it.
 const DELETION_TRIES: u8 = 3;
+/// A blob of up to this size takes less time to copy than its copy takes to commit.
+const SMALL_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub enum Step {
@@ -36,6 +38,12 @@ pub enum Step {
     GiveUp(BlobCopy),
     OrderDeletion(BlobCopy),
     Delete(DeletionOrder),
+}
+
+impl Step {
+    pub fn is_small_copy(&self) -> bool {
+        matches!(self, Self::Copy { source, .. } if source.bytes <= SMALL_BYTES)
+    }
 }
 
 /// One blob, with all that is known of its copies.
@@ -202,10 +210,9 @@ impl<'a> Case<'a> {
         &self.inventory.sweeps[&self.sweep].records[&seen.copy.id]
     }
 
-    /// The copies of which nothing is suspected, and only the size is to be checked. That can be done for many at once.
+    /// The copies with which no look has had trouble, and whose size alone is to be checked. That can be done for many at once.
     pub fn routine_looks(&self) -> impl Iterator<Item = BlobCopy> {
-        let is_routine =
-            |seen: &&Seen| seen.is_sound() && seen.answers() && !self.record(seen).has_trouble();
+        let is_routine = |seen: &&Seen| seen.answers() && !self.record(seen).has_trouble();
         self.copies.iter().filter(is_routine).filter_map(|seen| match self.due_look(seen)? {
             Step::Examine(copy, Depth::Size) => Some(copy),
             _ => None,

@@ -3,7 +3,7 @@
 //! its turn has come.
 //!
 //! In an open sweep, a blob that a change may bear on is first *screened*, with many others. Only one that still
-//! needs a step after that gets a chore of its own.
+//! needs a step after that gets a chore of its own, or if it is small and lacks a copy, a place in a *batch*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,10 +30,14 @@ pub struct OpenSweep {
     pub changed: Ring,
     /// Those for which there is a promising step, and those for which there is only another try.
     pub needy: [Ring; 2],
+    /// Those whose next step is a [small copy](Step::is_small_copy). They are copied in batches.
+    pub uncopied: Ring,
     /// Those for which there is a step that only the elected keeper takes.
     pub left: BTreeSet<Hash>,
     /// Those that are being screened or tended.
     pub busy: BTreeSet<Hash>,
+    /// Those of them that have changed meanwhile, and are to be screened when they are released.
+    pub changed_while_busy: BTreeSet<Hash>,
     /// How many it has in the ledger, which is a measure of its memory.
     pub facts: usize,
     pub contents: Contents,
@@ -55,7 +59,8 @@ pub struct Summary {
 
 impl OpenSweep {
     pub fn new(now: Instant) -> Self {
-        let (holdings, divergences, records, changed, needy, left, busy) = Default::default();
+        let (holdings, divergences, records, changed, needy, uncopied, left, busy) =
+            Default::default();
         let (facts, wanted_at, progressed_at) = (0, None, now);
         Self {
             holdings,
@@ -63,8 +68,10 @@ impl OpenSweep {
             records,
             changed,
             needy,
+            uncopied,
             left,
             busy,
+            changed_while_busy: BTreeSet::new(),
             facts,
             contents: Contents::default(),
             wanted_at,
@@ -118,7 +125,8 @@ impl OpenSweep {
 
     /// The blobs that may need a step. Some come twice.
     pub fn unsettled(&self) -> impl Iterator<Item = Hash> {
-        let queued = [&self.changed].into_iter().chain(&self.needy).flat_map(Ring::iter);
+        let queued =
+            [&self.changed, &self.uncopied].into_iter().chain(&self.needy).flat_map(Ring::iter);
         queued.chain(self.busy.iter().copied())
     }
 
@@ -196,7 +204,10 @@ impl Inventory {
             tally,
             contents: open.contents,
             closed_at: now,
-            unfinished_blobs: open.changed.iter().chain(open.needy[0].iter()).count(),
+            unfinished_blobs: [&open.changed, &open.needy[0], &open.uncopied]
+                .into_iter()
+                .flat_map(Ring::iter)
+                .count(),
         };
         if open.has_work() {
             self.overdue.push(sweep);
@@ -335,16 +346,22 @@ impl Inventory {
     /// Ends the screening or the chore of a blob, and queues it if it needs a step.
     pub fn release(&mut self, key: BlobKey, capacity: &Capacity, now: Instant) {
         let case = Case::new(self, capacity, key, now);
-        let queue = self.step_for(&case).map(|_| usize::from(case.promising_step().is_none()));
+        let step = self.step_for(&case);
+        let queue = step.as_ref().map(|_| usize::from(case.promising_step().is_none()));
         let is_left = queue.is_none() && self.elected_at.is_none() && case.next_step().is_some();
         let open = self.open_sweep(key.sweep);
         open.busy.remove(&key.blob);
+        if open.changed_while_busy.remove(&key.blob) {
+            open.changed.push(key.blob);
+        }
         if is_left {
             open.left.insert(key.blob);
         } else {
             open.left.remove(&key.blob);
         }
-        if let Some(queue) = queue {
+        if step.is_some_and(|step| step.is_small_copy()) {
+            open.uncopied.push(key.blob);
+        } else if let Some(queue) = queue {
             open.needy[queue].push(key.blob);
         }
     }

@@ -32,6 +32,10 @@ const BLOBS_PER_SCREENING: usize = 1000;
 /// So many blobs are tended at once, and so many for each shelf if that is more.
 const CHORES_AT_ONCE: usize = 32;
 const CHORES_PER_SHELF: usize = 4;
+/// So many small blobs share one commit of their new copies.
+const BLOBS_PER_BATCH: usize = 64;
+/// No batch is begun while there are so many blobs in batches for each chore that there may be.
+const BATCHED_BLOBS_PER_CHORE: usize = 8;
 
 struct Work {
     audit: Arc<Audit>,
@@ -42,6 +46,10 @@ struct Work {
     damaged: BTreeSet<Hash>,
     screenings: JoinSet<()>,
     chores: JoinSet<()>,
+    /// Each gives its sweep, and the number of its blobs.
+    batches: JoinSet<(Hash, usize)>,
+    /// The same for those that are under way.
+    batched: Vec<(Hash, usize)>,
 }
 
 fn is_too_much(facts_of_each: impl Iterator<Item = usize>) -> bool {
@@ -55,9 +63,20 @@ impl Audit {
     pub(super) async fn work(self: Arc<Self>) {
         let now = Instant::now();
         let rotations = [Rotation::of_sizes(self.bucket.is_some(), now), Rotation::of_bytes(now)];
-        let (readings, being_read, damaged, screenings, chores) = Default::default();
+        let (readings, being_read, damaged, screenings, chores, batches, batched) =
+            Default::default();
         let audit = self.clone();
-        let mut work = Work { audit, rotations, readings, being_read, damaged, screenings, chores };
+        let mut work = Work {
+            audit,
+            rotations,
+            readings,
+            being_read,
+            damaged,
+            screenings,
+            chores,
+            batches,
+            batched,
+        };
         let (mut next_tick, mut next_retry) = (now, now);
         let (mut heard, mut next_news) = (Position::default(), now);
         loop {
@@ -83,6 +102,7 @@ impl Audit {
                 }),
                 Some(ended) = work.screenings.join_next() => ended,
                 Some(ended) = work.chores.join_next() => ended,
+                Some(ended) = work.batches.join_next() => ended.map(|batch| work.end_batch(batch)),
                 () = self.own.until_more_than(heard.count), if is_elected => Ok(()),
                 () = self.has_work.notified() => Ok(()),
                 () = sleep_until(next_tick) => Ok(()),
@@ -161,6 +181,19 @@ impl Audit {
         let capacity = inventory.capacity();
         inventory.release(key, &capacity, Instant::now());
     }
+
+    async fn copy_and_release(self: Arc<Self>, sweep: Hash, blobs: Vec<Hash>) -> (Hash, usize) {
+        if let Err(error) = self.copy_batch(sweep, &blobs).await {
+            warn!(%error, "the audit will try a blob again");
+            sleep(RETRY_PAUSE).await;
+        }
+        let mut inventory = self.inventory();
+        let (capacity, now) = (inventory.capacity(), Instant::now());
+        for &blob in &blobs {
+            inventory.release(BlobKey { sweep, blob }, &capacity, now);
+        }
+        (sweep, blobs.len())
+    }
 }
 
 impl Work {
@@ -194,7 +227,9 @@ impl Work {
         // So that neither a long repair nor steps that keep failing hold up the other sweeps.
         fastrand::shuffle(&mut sweeps);
         self.begin_screenings(inventory, &sweeps);
-        self.begin_chores(inventory, &sweeps);
+        let limit = CHORES_AT_ONCE.max(CHORES_PER_SHELF * inventory.shelves.len());
+        self.begin_chores(inventory, &sweeps, limit);
+        self.begin_batches(inventory, &sweeps, limit);
         closed
     }
 
@@ -279,10 +314,12 @@ impl Work {
             while blobs.len() < BLOBS_PER_SCREENING
                 && let Some(blob) = open.changed.pop()
             {
-                // One that is busy is judged anew when it is released.
                 if open.busy.insert(blob) {
                     open.needy.iter_mut().for_each(|needy| needy.remove(blob));
+                    open.uncopied.remove(blob);
                     blobs.push(blob);
+                } else {
+                    open.changed_while_busy.insert(blob);
                 }
             }
             if !blobs.is_empty() {
@@ -291,9 +328,33 @@ impl Work {
         }
     }
 
+    /// While a sweep has a batch under way, it gets only full ones.
+    fn begin_batches(&mut self, inventory: &mut Inventory, sweeps: &[Hash], limit: usize) {
+        let mut blobs_under_way: usize = self.batched.iter().map(|(_, blobs)| blobs).sum();
+        for &sweep in sweeps.iter().cycle().take(sweeps.len() * limit) {
+            if self.batches.len() >= limit || blobs_under_way >= BATCHED_BLOBS_PER_CHORE * limit {
+                return;
+            }
+            let open = inventory.open_sweep(sweep);
+            let count = open.uncopied.iter().take(BLOBS_PER_BATCH).count();
+            let is_first = || self.batched.iter().all(|&(other, _)| other != sweep);
+            if count == BLOBS_PER_BATCH || count > 0 && is_first() {
+                let blobs = Vec::from_iter((0..count).filter_map(|_| open.uncopied.pop()));
+                open.busy.extend(&blobs);
+                blobs_under_way += count;
+                self.batched.push((sweep, count));
+                self.batches.spawn(self.audit.clone().copy_and_release(sweep, blobs));
+            }
+        }
+    }
+
+    fn end_batch(&mut self, batch: (Hash, usize)) {
+        let place = self.batched.iter().position(|&other| other == batch);
+        self.batched.swap_remove(place.expect("it was begun"));
+    }
+
     /// Promising steps come first.
-    fn begin_chores(&mut self, inventory: &mut Inventory, sweeps: &[Hash]) {
-        let limit = CHORES_AT_ONCE.max(CHORES_PER_SHELF * inventory.shelves.len());
+    fn begin_chores(&mut self, inventory: &mut Inventory, sweeps: &[Hash], limit: usize) {
         for queue in 0..2 {
             for &sweep in sweeps.iter().cycle().take(sweeps.len() * limit) {
                 if self.chores.len() >= limit {

@@ -14,6 +14,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tempfile::NamedTempFile;
 use tidelock_ledger::{ByteStream, Error, Result, blocking, read_stored};
+use tidelock_untrusted::Directory;
 use tokio::sync::Semaphore;
 
 use super::folder::{BLOBS, Folder, UPLOADS};
@@ -87,10 +88,26 @@ impl Copies {
     /// Returns the sizes of as many of the first `names` as it finds in good time. A copy has none unless its first
     /// byte can be read.
     pub async fn sizes(self: &Arc<Self>, names: Vec<CopyName>) -> Vec<Option<u64>> {
-        let (this, give_up) = (self.clone(), Instant::now() + SIZES_TIME);
-        let size = move |name: CopyName| readable_size(this.folder.blobs(), &name.0);
-        let names = names.into_iter().take_while(move |_| Instant::now() < give_up);
-        in_turn(&self.readers, move || names.map(size).collect()).await
+        self.try_each(names, readable_size).await
+    }
+
+    /// The same for whether no file has a copy's name. A copy that merely can't be opened is not missing.
+    pub async fn missing(self: &Arc<Self>, names: Vec<CopyName>) -> Vec<bool> {
+        self.try_each(names, is_missing).await
+    }
+
+    async fn try_each<T: Send + 'static>(
+        self: &Arc<Self>,
+        names: Vec<CopyName>,
+        look: fn(&Directory, &str) -> T,
+    ) -> Vec<T> {
+        let this = self.clone();
+        in_turn(&self.readers, move || {
+            let give_up = Instant::now() + SIZES_TIME;
+            let names = names.iter().take_while(|_| Instant::now() < give_up);
+            names.map(|name| look(this.folder.blobs(), &name.0)).collect()
+        })
+        .await
     }
 
     /// Returns the names and the sizes of the copies of the blobs whose hashes begin with `first_byte`. One that
@@ -207,7 +224,11 @@ impl TryFrom<String> for CopyName {
     }
 }
 
-fn readable_size(folder: &tidelock_untrusted::Directory, name: &str) -> Option<u64> {
+fn is_missing(folder: &Directory, name: &str) -> bool {
+    folder.file(name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+fn readable_size(folder: &Directory, name: &str) -> Option<u64> {
     let file = folder.file(name).ok()?;
     file.read_exact_at(&mut [0], 0).ok()?;
     Some(file.metadata().ok()?.len())

@@ -25,7 +25,7 @@ pub(crate) use self::copies::PIECE_BYTES;
 use self::folder::Folder;
 pub(crate) use self::mending::{Fetch, Loan, STEP};
 use self::revocations::Revocations;
-pub(crate) use self::routes::{FETCH, HASH, LEND, LIST, LIST_READABLE, SIZES, UNREADABLE};
+pub(crate) use self::routes::{FETCH, HASH, LEND, LIST, LIST_READABLE, MISSING, SIZES, UNREADABLE};
 use crate::disk::Disk;
 use crate::shelves::Wire;
 use crate::{Address, Client, Plan, Role, audit, listener, random_hex};

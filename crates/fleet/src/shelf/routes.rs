@@ -22,6 +22,8 @@ use crate::{Member, Role, upload};
 pub const UNREADABLE: StatusCode = StatusCode::GONE;
 /// Takes the names of copies, and gives the sizes of the first of them.
 pub const SIZES: &str = "/sizes";
+/// The same, and gives for each whether no file has that name.
+pub const MISSING: &str = "/missing";
 /// Takes a byte, and gives the names and sizes of the copies whose hashes begin with that.
 pub const LIST: &str = "/list";
 /// The same, for those whose first byte can be read.
@@ -45,6 +47,9 @@ pub(super) fn all(shelf: Arc<Shared>) -> Router {
     };
     let sizes =
         async |State(shelf): State<Arc<Shared>>, Json(names)| Json(shelf.copies.sizes(names).await);
+    let missing = async |State(shelf): State<Arc<Shared>>, Json(names)| {
+        Json(shelf.copies.missing(names).await)
+    };
     let list = |tries_each| {
         post(move |State(shelf): State<Arc<Shared>>, Json(byte)| async move {
             Json(shelf.copies.list(byte, tries_each).await)
@@ -59,6 +64,7 @@ pub(super) fn all(shelf: Arc<Shared>) -> Router {
         .route(FETCH, post(mending::fetch))
         .route("/state", get(state))
         .route(SIZES, post(sizes))
+        .route(MISSING, post(missing))
         .route("/blobs/{*name}", get(read).put(write).delete(delete))
         .fallback(StatusCode::BAD_REQUEST)
         .layer(middleware::map_request(admit))
@@ -75,7 +81,8 @@ async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Req
         Method::PUT => &[Role::Keeper, Role::Owner, Role::Worker],
         Method::DELETE => &[Role::Keeper],
         Method::POST
-            if [SIZES, LIST, LIST_READABLE, HASH, LEND, FETCH].contains(&request.uri().path()) =>
+            if [SIZES, MISSING, LIST, LIST_READABLE, HASH, LEND, FETCH]
+                .contains(&request.uri().path()) =>
         {
             &[Role::Keeper]
         }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::header::{CONTENT_RANGE, CONTENT_TYPE, RANGE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
 use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Hash, Result, checked, collect};
 use tokio::time::timeout;
 
 use crate::shelf::{
-    FETCH, Fetch, HASH, LEND, LIST, LIST_READABLE, Loan, PIECE_BYTES, SIZES, STEP, State,
+    FETCH, Fetch, HASH, LEND, LIST, LIST_READABLE, Loan, MISSING, PIECE_BYTES, SIZES, STEP, State,
     UNREADABLE,
 };
 use crate::tls::Dialer;
@@ -53,8 +54,28 @@ impl Wire {
         copies: &[BlobCopy],
         patience: Duration,
     ) -> Result<Vec<Option<u64>>> {
+        self.ask_of_each(SIZES, shelf, copies, patience).await
+    }
+
+    /// Returns for each of the first of `copies` whether `shelf` has no such file. A shelf of an earlier version refuses.
+    pub async fn missing(
+        &self,
+        shelf: &Server,
+        copies: &[BlobCopy],
+        patience: Duration,
+    ) -> Result<Vec<bool>> {
+        self.ask_of_each(MISSING, shelf, copies, patience).await
+    }
+
+    async fn ask_of_each<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        shelf: &Server,
+        copies: &[BlobCopy],
+        patience: Duration,
+    ) -> Result<Vec<T>> {
         let names = Vec::from_iter(copies.iter().map(BlobCopy::key));
-        let response = self.post(shelf, SIZES, names, patience);
+        let response = self.post(shelf, path, names, patience);
         let body = body(shelf, expect(shelf, response.await?, StatusCode::OK)?);
         let sizes = serde_json::from_slice(&collect(body, MAX_SIZES_BYTES, "sizes").await?);
         sizes.map_err(|error| unavailable(shelf, format_args!("gives no sizes: {error}")))

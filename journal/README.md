@@ -166,7 +166,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - What became of the leads about [the fleet](leads/fleet.md), [import](leads/import.md), [Linux](leads/linux.md), [execution](leads/time.md), [the tools](leads/tools.md) and [verdicts](leads/verdicts.md).
 - [Reproductions that can no longer run](stale-reproductions.md): the test that now covers the subject of each.
 - [The time that builds and CI take](ci.md): a quick shim, a shared guided one, and one queue of tests.
-- [Replaced tests](replaced-tests): each test whose expectation changed with format 10, and what its second reader found.
+- [Replaced tests](replaced-tests): each test whose expectation changed with formats 10 and 11, and what its second reader found.
 
 ## Using it, and reading it
 

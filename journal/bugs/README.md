@@ -232,6 +232,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [dotnet-iret-stops-auto](dotnet-iret-stops-auto.md): A caught NullReferenceException stopped a counted .NET
 - [dotted-name-unverifiable](dotted-name-unverifiable.md): A fleet whose names ended in a dot never started
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
+- [driver-lost-with-its-container](driver-lost-with-its-container.md): A sweep passed though its only driver never got to its end
 - [driver-stays-in-2000](driver-stays-in-2000.md): Driver stays in 2000
 - [dropped-strike-called-struck](dropped-strike-called-struck.md): A strike that the quiet period had dropped counted as struck
 - [dual-stack-overhears-groups](dual-stack-overhears-groups.md): A dual-stack socket heard IPv4 groups that it had not joined
@@ -481,6 +482,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [job-fails-before-first-probe](job-fails-before-first-probe.md): A Job failed the run before its server was ready
 - [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
 - [job-outlasts-credit](job-outlasts-credit.md): A job of over 20 million polls was taken for a wait
+- [joined-mounts-go-astray](joined-mounts-go-astray.md): A joined service's mounts could land in the first service's files
+- [joined-services-cross-networks](joined-services-cross-networks.md): Joined services could talk across `networks`, and pass
 - [joiner-starts-doomed-etcd](joiner-starts-doomed-etcd.md): A keeper started an etcd that was bound to exit
 - [journal-and-definition-stop-repair](journal-and-definition-stop-repair.md): A damaged journal and a damaged definition stopped each other's repair
 - [journalless-shelf-unsynced](journalless-shelf-unsynced.md): A shelf on ext4 with no journal lost confirmed copies
@@ -501,8 +504,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-call-not-traced](killed-call-not-traced.md): A call that waited when its thread was ended was missing from the trace
 - [killed-command-no-excuse](killed-command-no-excuse.md): A harmless assertion left its wrapper's run undecided
 - [killed-confirmation-blames-kind](killed-confirmation-blames-kind.md): A guest that was killed during its confirmation had its kind unpacked for good
+- [killed-for-untouched-memory](killed-for-untouched-memory.md): A process was killed for memory that Linux doesn't charge
 - [killed-guest-blames-seed](killed-guest-blames-seed.md): A guest that was killed for its memory was counted against the seed
 - [killed-helper-blamed-under-chaos](killed-helper-blamed-under-chaos.md): A helper that was slow to obey was blamed
+- [killed-process-stores-on](killed-process-stores-on.md): A process that was killed for memory ran on until its next call
 - [killed-pull-leaves-draft](killed-pull-leaves-draft.md): Killed pull leaves draft
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
 - [killed-submitter-loses-freed-input](killed-submitter-loses-freed-input.md): A killed submitter could leave a store without an input
@@ -596,6 +601,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-within-passes-reached](long-within-passes-reached.md): `reached: 99%..` passed with one host in ten
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
+- [lost-bet-ran-out-of-memory](lost-bet-ran-out-of-memory.md): A lost bet could end a run as out of memory
 - [lost-build-stalls-sweep](lost-build-stalls-sweep.md): A sweep waited for a build that only it could upload
 - [lost-fragment-blames-receiver](lost-fragment-blames-receiver.md): `trace follow` blamed the receiver for a lost fragment
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
@@ -881,6 +887,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-replaces-failures](repair-replaces-failures.md): A repair turned two failures into passes
 - [repair-revives-overruled-failure](repair-revives-overruled-failure.md): A repair brought an overruled failure back
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
+- [repair-waited-for-rounds](repair-waited-for-rounds.md): The repair of many small copies waited for the keepers' rounds
 - [replaced-copy-unseen](replaced-copy-unseen.md): A shelf missed a file that was moved over a copy
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
@@ -1171,6 +1178,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [temporary-name-idles-fleet](temporary-name-idles-fleet.md): A guest's `mkstemp` left every seed waiting
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
 - [terminal-flow](terminal-flow.md): A key undid `tcflow`, and `TIOCNOTTY` left a job stopped
+- [test-commands-escape-memory-limit](test-commands-escape-memory-limit.md): A test command could use any memory
 - [test-project-corners](test-project-corners.md): Small differences that the Linux Test Project found
 - [tests-that-could-not-fail](tests-that-could-not-fail.md): Three things that the tests never compared
 - [tests-without-limits](tests-without-limits.md): A hang in a test blocked CI for ever, and tests depended on what else was installed

@@ -35,3 +35,5 @@ The same rounds gave these, for the other two Driftnets:
 |---|---|---|---|---|
 | 5 to 300 ms, 36 s | 0.96, 0.97, 0.94 | 0.9 | 0.79, 0.79, 0.76 | 0.75 |
 | 5 ms, 11 s, packed | 0.96, 0.94, 0.91 | 0.8 | 0.73, 0.68, 0.62 | 0.57 |
+
+The switches by which each change was timed alone, and the script that did that, are in `7069285b`.

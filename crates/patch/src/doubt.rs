@@ -2,9 +2,10 @@
 //! instruction. That is always right, but costs a fault after each syscall, so it is kept for pages in doubt:
 //!
 //! - those that hold no code, by what the file says;
-//! - those in which bytes that are no part of a known instruction could be one that shows the machine;
+//! - those in which bytes that are no part of a known instruction could be one that shows the machine, in code that
+//!   [leads somewhere](crate::sweep::leads_nowhere);
 //! - those with a branch that vendors take differently, for which there is no trap;
-//! - those with the bytes of a [rare](is_rare) instruction inside another that can't be moved [aside](crate::aside).
+//! - those with the bytes of a [rare](is_rare) instruction anywhere else, unless they are inside one that is moved [aside](crate::aside).
 
 use std::collections::BTreeSet;
 use std::ops::Range;

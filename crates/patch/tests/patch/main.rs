@@ -81,6 +81,24 @@ fn a_landing_pad_leaves_its_page_in_no_doubt() {
 }
 
 #[test]
+fn a_table_leaves_its_page_in_doubt_only_if_its_instruction_is_rare_or_leads_somewhere() {
+    let tables = [
+        ("mov %esi, %fs; inc %eax", true),
+        ("rsqrtss %xmm0, %xmm0; in $1, %al; ret", true),
+        ("mov %esi, %fs; inc %eax; ret", false),
+        ("rsqrtss %xmm0, %xmm0; jz .+66", false),
+        ("rsqrtss %xmm0, %xmm0; ud2", false),
+        ("rdrand %rax", false),
+    ];
+    for (inside, is_native) in tables {
+        let table = format!(".fill 64, 1, 6; {inside}; .fill 64, 1, 6; .balign 4096, 0xcc");
+        let text = format!(".p2align 12; .cfi_startproc; ret; .cfi_endproc; {table}\n");
+        let patch = patch(&Sample::of(&text, "-shared").file, Calls::Direct).unwrap();
+        assert_eq!((!patch.native.is_empty(), patch.traps.len()), (is_native, 0), "{inside}");
+    }
+}
+
+#[test]
 fn rare_bytes_in_an_operand_are_moved_aside_unless_the_code_could_be_copied() {
     let holders = ["mov $0xa20f11, %eax", "lea 0xf0c70f(%rip), %rax", "movl $0xa20f, 0x100(%rax)"];
     for (holder, anchor) in

@@ -23,6 +23,10 @@ pub trait Platform {
     fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress>;
     /// Whether the `page` can be read, and has a byte that isn't zero.
     fn has_data(&self, page: u64) -> bool;
+    /// Returns false only if none of these private, anonymous `pages` has data. It need not be repeatable.
+    fn may_have_data(&self, _pages: Range<u64>) -> bool {
+        true
+    }
     /// The caller has checked that the address is the guest's.
     fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress>;
 

@@ -73,6 +73,10 @@ impl Platform for RealPlatform {
         !pack::is_neighbours(page) && unsafe { bytes::guest_page_has_data(page as *const u8) }
     }
 
+    fn may_have_data(&self, pages: Range<u64>) -> bool {
+        crate::parking::stores::may_have_any(pages)
+    }
+
     fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
         // SAFETY: the kernel writes only where it has found the address to be the guest's.
         unsafe { copy(address, address as *mut u8, from.as_ptr(), from.len()) }

@@ -33,6 +33,10 @@ impl Merged {
         }
     }
 
+    pub fn has_any_of(&self, pages: &Range<u64>) -> bool {
+        self.pages.overlaps(pages)
+    }
+
     /// The real pages have moved `to` that address.
     pub fn follow(&mut self, pages: &Range<u64>, to: u64) {
         let runs = Vec::from_iter(self.pages.overlapping(pages).map(|run| overlap(run, pages)));

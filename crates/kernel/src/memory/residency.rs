@@ -29,6 +29,9 @@ const MAX_ADVANCE: Span = Span::from_secs(128);
 /// What it costs to add one address space to the host's total.
 const BYTES_A_SPACE: u64 = 64 << 10;
 
+/// To read fewer zeros costs less than to ask the real machine about them.
+const MIN_VOUCHED_BYTES: u64 = 1 << 20;
+
 /// Pages that were filled with zeros count once they take this much, and this share of what else is resident.
 const MIN_STORED_ZERO_BYTES: u64 = 32 << 20;
 const STORED_ZERO_SHARE: u64 = 4;
@@ -296,10 +299,15 @@ fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
             while numbers.next().is_some_and(&mut take) {}
             while numbers.next_back().is_some_and(&mut take) {}
             // A stack or a reservation is mostly zeros, and may be vast.
-            if is_whole && mapping.is_committed() {
-                for number in numbers {
-                    take(number);
-                }
+            if !is_whole || !mapping.is_committed() {
+                continue;
+            }
+            if is_untouched(platform, space, mapping, &numbers) {
+                zero_pages += numbers.end - numbers.start;
+                continue;
+            }
+            for number in numbers {
+                take(number);
             }
         }
     }
@@ -348,6 +356,20 @@ fn add_stored_zeros(kernel: &mut Kernel, pages: Range<u64>) {
             }
         }
     }
+}
+
+/// Whether the real machine vouches that the pages with these `numbers` hold only zeros. To read one would take a fault.
+fn is_untouched(
+    platform: &dyn Platform,
+    space: &AddressSpace,
+    mapping: &Mapping,
+    numbers: &Range<u64>,
+) -> bool {
+    let pages = numbers.start * PAGE_BYTES..numbers.end * PAGE_BYTES;
+    pages.start + MIN_VOUCHED_BYTES <= pages.end
+        && mapping.source().is_none()
+        && !space.merged.has_any_of(&pages)
+        && !platform.may_have_data(pages)
 }
 
 /// Whether a `page` of `mapping`, in the present address space, has a byte that isn't zero.

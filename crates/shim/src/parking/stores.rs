@@ -33,7 +33,19 @@ pub fn past() -> &'static Cell<Past> {
 
 /// Returns false only if less than `bytes` of `pages` have had a store.
 pub fn may_reach(pages: &[Range<u64>], bytes: u64) -> bool {
-    let Past { has_forked, lost_zero_pages: mut count } = past().get();
+    let count = count_own(pages).saturating_add(past().get().lost_zero_pages);
+    // A watch also sees a store that then fails, such as one that runs into an inaccessible page.
+    count >= (bytes - bytes / 8) / PAGE_BYTES
+}
+
+/// Returns false only if all the `pages` hold zeros.
+pub fn may_have_any(pages: Range<u64>) -> bool {
+    count_own(&[pages]) > 0
+}
+
+/// Returns how many of `pages` are the process's own in Linux's tables, or are parked.
+fn count_own(pages: &[Range<u64>]) -> u64 {
+    let (has_forked, mut count) = (past().get().has_forked, 0_u64);
     for ranges in pages.chunks(MAX_RANGES_A_QUESTION) {
         let question = OwnPages { pid: linux::own_pid(), has_forked, ranges: Vec::from(ranges) };
         unvisited(|| {
@@ -42,6 +54,5 @@ pub fn may_reach(pages: &[Range<u64>], bytes: u64) -> bool {
             count = count.saturating_add(mailbox::count_own_pages(&question));
         });
     }
-    // A watch also sees a store that then fails, such as one that runs into an inaccessible page.
-    count >= (bytes - bytes / 8) / PAGE_BYTES
+    count
 }

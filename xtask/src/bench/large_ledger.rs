@@ -21,10 +21,11 @@ const LARGE_STORE: u64 = 97_003;
 const KEEPER: Node = Node::Keeper(0);
 const PATIENCE: Duration = Duration::from_mins(30);
 
-struct Site<'a> {
-    tidelock: &'a Path,
-    folder: &'a Path,
-    fleet: LocalFleet,
+/// A fleet on this machine, and a folder with a home for each machine that it stands for.
+pub struct Site<'a> {
+    pub tidelock: &'a Path,
+    pub folder: &'a Path,
+    pub fleet: LocalFleet,
 }
 
 pub fn row(lab: &mut Lab) -> anyhow::Result<Vec<f64>> {
@@ -76,13 +77,13 @@ fn until(mut has_happened: impl FnMut() -> Result<bool>) -> Result<f64> {
 }
 
 impl Site<'_> {
-    fn as_on(&self, machine: &str, command: &mut Command) {
+    pub fn as_on(&self, machine: &str, command: &mut Command) {
         let home = self.folder.join(machine);
         command.env("XDG_STATE_HOME", home.join("state")).env("XDG_CACHE_HOME", home.join("cache"));
         command.current_dir(self.folder);
     }
 
-    fn start(&self, node: Node) -> Result<Process> {
+    pub fn start(&self, node: Node) -> Result<Process> {
         Process::start_group(self.tidelock, &self.fleet.log(node), |command| {
             self.as_on(&node.to_string(), command);
             let jobs = matches!(node, Node::Worker(_)).then_some("--jobs=2");
@@ -90,7 +91,7 @@ impl Site<'_> {
         })
     }
 
-    fn count(&self, node: Node, text: &str) -> usize {
+    pub fn count(&self, node: Node, text: &str) -> usize {
         fs::read_to_string(self.fleet.log(node)).unwrap_or_default().matches(text).count()
     }
 
@@ -109,7 +110,7 @@ impl Site<'_> {
             .ok_or(Error::other(format!("`{words}` fails")))
     }
 
-    fn until_whole(&self) -> Result<f64> {
+    pub fn until_whole(&self) -> Result<f64> {
         until(|| self.succeeds("desk", "fleet status"))
     }
 

@@ -16,6 +16,7 @@ mod samples;
 mod scenarios;
 mod small_machine;
 mod spins;
+mod tor_story;
 
 use std::fs::File;
 use std::path::PathBuf;

@@ -155,6 +155,20 @@ pub const ROWS: &[Row] = rows! {
         "parked-tor-full-12-busy" "the same: busy cores" "of 4",
         "parked-tor-full-seed" "one more seed of a fork at 150 s, in 14 GiB: CPU" "x a whole run" AtMost(0.3),
     }
+    "tor-story" super::tor_story::third {
+        "tor-story" "a third of Tor, forked and chaotic: eight seeds on two workers of 4 cores" "s",
+        "tor-story-starts" "the same: seeds that made the start, the submitter's included" "" AtMost(3.0),
+        "tor-story-reruns" "the same: failures that were run again from time zero" "",
+        "tor-story-seed" "the same: CPU of a seed that began at the fork" "s",
+        "tor-story-replay" "a failed fetch, replayed from time zero on 12 workers" "s",
+    }
+    "tor-story-full" super::tor_story::full {
+        "tor-story-full" "the full Tor, forked and chaotic: eight seeds on two workers of 4 cores" "s",
+        "tor-story-full-starts" "the same: seeds that made the start, the submitter's included" "" AtMost(3.0),
+        "tor-story-full-reruns" "the same: failures that were run again from time zero" "",
+        "tor-story-full-seed" "the same: CPU of a seed that began at the fork" "s",
+        "tor-story-full-replay" "a failed fetch, replayed from time zero on 12 workers" "s",
+    }
     "ledger" super::large_ledger::row {
         "ledger-start" "10 million traces in 100,000 stores: a keeper's start" "s" AtMost(30.0),
         "ledger-memory" "the same: the elected keeper's most memory" "GiB" AtMost(2.0),

@@ -8,7 +8,7 @@ use super::lab::Lab;
 
 const WORKERS: &str = "4";
 /// When the clients begin to fetch.
-const FORK_AT: &str = "150s";
+pub const FORK_AT: &str = "150s";
 const FULL_RELAYS: u64 = 900;
 const FULL_CLIENTS: u64 = 3000;
 
@@ -28,16 +28,19 @@ struct Outcome {
     digest: String,
 }
 
-/// The network and its budgets are so many `times_smaller` than the full one's.
+/// The network and its budget are so many `times_smaller` than the full one's.
+pub fn tor_scenario(lab: &Lab, times_smaller: u64, budget_gib: Option<u64>) -> Result<String> {
+    let counts = [FULL_RELAYS, FULL_CLIENTS].map(|count| (count / times_smaller).to_string());
+    let budget = budget_gib.map(|gib| format!("{}MiB", (gib << 10) / times_smaller));
+    Ok(cmd!(lab.shell, "examples/tor/resize {counts...} {budget...}").quiet().read()?)
+}
+
 fn measure(lab: &Lab, times_smaller: u64) -> Result<Vec<f64>> {
     let (shell, tidelock) = (&lab.shell, lab.tidelock());
     let folder = tempfile::TempDir::with_prefix_in("tor-", shell.create_dir("target")?)?;
     let [scenario, out, cache] = ["tor.yaml", "run", "cache"].map(|name| folder.path().join(name));
     let run = |budget_gib: Option<u64>, options: &[&str]| -> Result<Outcome> {
-        let counts = [FULL_RELAYS, FULL_CLIENTS].map(|count| (count / times_smaller).to_string());
-        let budget = budget_gib.map(|gib| format!("{}MiB", (gib << 10) / times_smaller));
-        let text = cmd!(shell, "examples/tor/resize {counts...} {budget...}").quiet().read()?;
-        shell.write_file(&scenario, text)?;
+        shell.write_file(&scenario, tor_scenario(lab, times_smaller, budget_gib)?)?;
         shell.remove_path(&out)?;
         let command = cmd!(shell, "{tidelock} run {scenario} --workers {WORKERS} --out {out}");
         command.args(options).env("XDG_CACHE_HOME", &cache).quiet().read()?;

@@ -114,9 +114,9 @@ pub fn start_translating() {
     }
 }
 
-/// Gives back the memory of a native guest's cache, if metering has filled it. No thread is in the cache.
-pub fn drop_metered_cache() -> bool {
-    let is_dropped = this().has_code_cache.get() && translator().is_mostly_counting();
+/// Gives back the memory of a native guest's cache, if metering has filled so many `percent` of it. No thread is in the cache.
+pub fn drop_metered_cache(percent: usize) -> bool {
+    let is_dropped = this().has_code_cache.get() && translator().is_worth_dropping(percent);
     if is_dropped {
         before_change(&(0..USER_END));
         discard_cache();

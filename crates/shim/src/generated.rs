@@ -26,7 +26,12 @@ const MAX_CALLS: u32 = 64;
 /// Metering translates all that a program runs, often only at its start. It is taken to be over after so many faults,
 /// and after four times as many for each time that this was wrong.
 const FAULTS_AFTER_METERING: u32 = 32;
+const TIDYINGS_AFTER_METERING: u32 = 2;
 const MAX_DROPS: u8 = 8;
+/// The cache is then dropped if this percentage of its blocks count. The others may have to be translated again, which among
+/// many hosts is worth the memory sooner. See journal/tors-overhead.md.
+const MOSTLY_METERED: usize = 80;
+const PARTLY_METERED: usize = 20;
 
 /// What a program's stays in the cache have cost, which decides how far the next one goes.
 #[derive(Clone, Copy)]
@@ -34,8 +39,9 @@ pub struct Stays {
     faults: u32,
     /// What faults have paid, and no block has cost yet.
     credit: u32,
-    /// After how many more faults with no metering in between its cache may be dropped, and how often it has been.
+    /// After how many more faults or tidyings with no metering in between its cache may be dropped, and how often it has been.
     faults_to_drop: u32,
+    tidyings_to_drop: u32,
     drops: u8,
     /// How many more blocks this stay may buy.
     blocks_left: u32,
@@ -50,6 +56,7 @@ impl Stays {
         faults: 0,
         credit: 0,
         faults_to_drop: 0,
+        tidyings_to_drop: 0,
         drops: 0,
         blocks_left: 0,
         declined_at: None,
@@ -79,6 +86,18 @@ pub fn wants_block(address: u64) -> bool {
     is_wanted
 }
 
+/// The host [tidies](crate::tidying). A program that has no more use for its cache takes no faults that would drop it.
+pub fn tidy(has_many_hosts: bool) {
+    let mut stays = this().stays.get();
+    let is_due = stays.tidyings_to_drop == 1 && stays.drops < MAX_DROPS;
+    let percent = if has_many_hosts { PARTLY_METERED } else { MOSTLY_METERED };
+    if is_due && !counted::is_on() && counted::drop_metered_cache(percent) {
+        stays.drops += 1;
+    }
+    stays.tidyings_to_drop = stays.tidyings_to_drop.saturating_sub(1);
+    this().stays.set(stays);
+}
+
 /// An instruction that is being run alone.
 #[derive(Clone, Copy)]
 pub struct Step {
@@ -96,15 +115,16 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
         enter(true)
     }
     fn enter(is_in_doubt: bool) {
-        let Stays { faults, credit, declined_at, faults_to_drop, mut drops, .. } =
-            this().stays.get();
-        if faults_to_drop == 1 && drops < MAX_DROPS && counted::drop_metered_cache() {
+        let stays = this().stays.get();
+        let Stays { faults, credit, declined_at, faults_to_drop, mut drops, .. } = stays;
+        if faults_to_drop == 1 && drops < MAX_DROPS && counted::drop_metered_cache(MOSTLY_METERED) {
             drops += 1;
         }
         let faults_to_drop = faults_to_drop.saturating_sub(1);
         let earned = if is_in_doubt { 1 } else { BLOCKS_A_FAULT * FAULTS_A_BLOCK };
         let (faults, credit) = (faults.saturating_add(1), credit.saturating_add(earned));
-        this().stays.set(Stays { faults, credit, faults_to_drop, drops, ..Stays::NONE });
+        let begun = Stays { blocks_left: 0, declined_at: None, is_ending: false, ..stays };
+        this().stays.set(Stays { faults, credit, faults_to_drop, drops, ..begun });
         this().calls_to_stay.set(MAX_CALLS.min(faults / FAULTS_A_CALL) as u8);
         counted::start_translating();
         if let Some(address) = declined_at {
@@ -226,6 +246,7 @@ pub fn leave(registers: &Registers) {
     if meter::is_on() {
         this().stays.update(|stays| Stays {
             faults_to_drop: FAULTS_AFTER_METERING << (2 * stays.drops),
+            tidyings_to_drop: TIDYINGS_AFTER_METERING << (2 * stays.drops),
             ..stays
         });
         host::kernel().add_metered_work(work);

@@ -32,6 +32,7 @@ fn tidy() {
         memory_file::spill_common_files();
         merging::merge_if_earned();
     }
+    crate::generated::tidy(hosts >= MANY_HOSTS || is_disturbed);
     heap::give_back_beyond(if is_disturbed {
         0
     } else {

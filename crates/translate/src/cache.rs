@@ -135,10 +135,11 @@ impl Cache {
         self.rehash(MIN_BUCKETS);
     }
 
-    /// See [`crate::Translator::is_mostly_counting`].
-    pub fn is_mostly_counting(&self) -> bool {
-        let lean = self.blocks.iter().filter(|block| block.is_lean).count();
-        self.blocks.len() - lean >= MIN_DROPPED_BLOCKS.max(4 * lean)
+    /// See [`crate::Translator::is_worth_dropping`].
+    pub fn is_worth_dropping(&self, percent: usize) -> bool {
+        let counting = self.blocks.iter().filter(|block| !block.is_lean).count();
+        counting == self.blocks.len()
+            || counting >= MIN_DROPPED_BLOCKS.max(self.blocks.len() * percent / 100)
     }
 
     pub fn needs_flush(&self) -> bool {

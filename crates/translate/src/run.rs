@@ -130,9 +130,9 @@ impl Translator {
         self.cache.out.is_lean
     }
 
-    /// Whether so many blocks count, and so few are lean, that the cache is best dropped once metering is over.
-    pub fn is_mostly_counting(&self) -> bool {
-        self.cache.is_mostly_counting()
+    /// Whether the blocks that count are all, or are many and this `percent` of all. They are of no use once metering is over.
+    pub fn is_worth_dropping(&self, percent: usize) -> bool {
+        self.cache.is_worth_dropping(percent)
     }
 
     /// A signal has come while the code at `rip` was running in a lean slice.

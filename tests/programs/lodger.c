@@ -135,6 +135,7 @@ int main(int count, char **words) {
         if (!strcmp(*word, "work-if-poked") && flag) work();
         if (!strcmp(*word, "look-if-poked") && flag) access("/usr/bin/env", F_OK);
         if (!strcmp(*word, "count")) for (volatile long n = 0;; n++) continue;
+        if (!strcmp(*word, "toil")) for (volatile long n = 0; n < 100000000; n++) continue;
         if (!strcmp(*word, "fork") && !fork()) _exit(0);
         if (!strcmp(*word, "spawn")) require(system("exit") == 0, "no shell ran");
         if (!strcmp(*word, "exec")) execl(words[0], words[0], words[1], "registers", NULL);

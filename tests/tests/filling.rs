@@ -118,7 +118,9 @@ fn a_run_gets_the_workers_that_are_asked_for() {
 fn hosts_are_packed_unasked_if_the_machine_lacks_ids_for_them() {
     let bench = lodgers(&[(300, "file")]);
     with_ids(&bench, 200, "sweep s.yaml --seeds 1..4 --jobs 2 --store store").expect(0);
-    assert_eq!(stats_of(&bench, "store", 1)["packed_hosts"], 300);
+    // Each of the two runs may leave 55 hosts unpacked, which then need no confirmation.
+    let stats = stats_of(&bench, "store", 1);
+    assert_eq!([&stats["packed_hosts"], &stats["confirmed_hosts"]], [245, 245]);
     compare_with_plain_runs(&bench, "s.yaml", &all_seeds(&bench, "store"));
     with_ids(&bench, 200, "run s.yaml --workers 1 --out run --no-pack").expect(4).says("pids.max");
     with_ids(&bench, 200, "run s.yaml --workers 1 --out run").expect(0);

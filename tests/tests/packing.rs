@@ -49,6 +49,16 @@ fn each_process_keeps_its_registers_and_each_host_its_files() {
     bench.tidelock("replay plain --pack --workers 3 --disturb --no-fast-path").expect(0);
 }
 
+/// A process that has slept through its neighbour's long turn is asked about its ticks at the end.
+#[test]
+fn a_confirmed_hosts_sleeping_process_does_not_outlive_it() {
+    let bench = Bench::with_program("lodger");
+    let sleeper = "{ path: ./lodger, args: '0 rest rest', expected_final_state: running }";
+    let toiler = "{ path: ./lodger, args: '0 toil rest rest', expected_final_state: running }";
+    let hosts = native(&scenario(&[("host", 6, &[sleeper, toiler].join(","))]));
+    assert!(!agrees(&bench, &hosts, 6).expect(0).stderr.contains(RESTART));
+}
+
 #[test]
 fn a_crash_is_one_programs_alone() {
     let bench = Bench::with_program("lodger");

@@ -16,7 +16,32 @@ fn main() {
     let trials = (1..=count).map(|seed| Trial::test(format!("seed_{seed}"), move || agrees(seed)));
     let with_notices = (1..=count / 2)
         .map(|seed| Trial::test(format!("notices_{seed}"), move || agrees_with_notices(seed)));
-    libtest_mimic::run(&Arguments::from_args(), trials.chain(with_notices).collect()).exit();
+    let with_bets = (1..=count / 2)
+        .map(|seed| Trial::test(format!("bets_{seed}"), move || agrees_with_bets(seed)));
+    let trials = trials.chain(with_notices).chain(with_bets);
+    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+}
+
+/// A disturbed run bets on peers and has regions however few its hosts are, and under faults too.
+fn agrees_with_bets(seed: u64) -> Result<(), Failed> {
+    let mut draw = Draw::new(seed);
+    draw.hosts = draw.hosts.min(20);
+    let mut scenario = draw.scenario(seed);
+    draw.make_subscribers(&mut scenario);
+    if draw.percent(25) {
+        draw.add_notices(&mut scenario);
+    }
+    let bench = Bench::with_program("subscriber");
+    let ended = bench.run(&scenario.to_string(), "run", "--workers 1 --strict-lockstep");
+    if !matches!(ended.code, Some(0 | 1 | 3)) {
+        return Err(format!("{}\n{scenario}", ended.stderr).into());
+    }
+    for workers in ["1", "3", "1 --pack"] {
+        let replayed =
+            bench.tidelock(&format!("replay run --disturb --workers {workers}")).expect(0);
+        assert!(!replayed.stderr.contains("does otherwise"), "{}", replayed.stderr);
+    }
+    Ok(())
 }
 
 fn agrees(seed: u64) -> Result<(), Failed> {
@@ -114,6 +139,21 @@ impl Draw {
                 json!({ "graph": { "type": "gml", "inline": self.graph(nodes) } });
         }
         scenario
+    }
+
+    /// Has the first hosts serve, and the others be their clients.
+    fn make_subscribers(&mut self, scenario: &mut Value) {
+        let servers = self.random.u64(1..=(self.hosts / 2).min(6));
+        for index in 0..self.hosts {
+            let gap_us = self.length_us / self.one_of(&[10, 100]);
+            let trouble_us = if self.percent(5) { self.random.u64(1..self.length_us) } else { 0 };
+            let (role, others) =
+                if index < servers { ("serve", self.hosts) } else { ("ask", servers) };
+            let host = &mut scenario["hosts"][format!("host{index}")];
+            host["ip_addr"] = format!("11.0.0.{}", index + 1).into();
+            host["processes"][0]["path"] = "./subscriber".into();
+            host["processes"][0]["args"] = format!("{role} {gap_us} {trouble_us} {others}").into();
+        }
     }
 
     /// Has hosts wait for each other, faults wait for hosts, and the run end early.

@@ -40,7 +40,7 @@ impl Dispatcher {
     }
 
     /// The worker's job has been released. If it `was_crowded`, the host keeps as many as it still has. Otherwise
-    /// it gets one more for each round of jobs, since all of them may have failed together.
+    /// it gets an eighth more for each round of jobs, and at least one, since all of them may have failed together.
     pub(super) fn adjust_limit(&mut self, worker: WorkerId, sweep: Hash, was_crowded: bool) {
         let member = self.roster.member(worker);
         let left = was_crowded.then(|| self.jobs_beside(member, sweep).max(1) as f64);
@@ -48,7 +48,7 @@ impl Dispatcher {
         match (left, limits.get_mut(member.profile.host())) {
             (Some(left), Some(limit)) => *limit = left.min(*limit),
             (Some(left), None) => _ = limits.insert(member.profile.host().into(), left),
-            (None, Some(limit)) => *limit += limit.recip(),
+            (None, Some(limit)) => *limit += limit.recip().max(1.0 / 8.0),
             (None, None) => {}
         }
     }

@@ -27,6 +27,8 @@ pub enum Change {
         host: String,
     },
     StartNoHostEarly,
+    RunNoHostAhead,
+    BetOnNoPeers,
     /// The snapshot has been removed, so the next attempt can't meet it.
     AvoidSnapshot {
         at: Instant,
@@ -82,6 +84,12 @@ impl fmt::Display for Change {
                 f,
                 "something happened before a host's start, which had been computed in advance"
             ),
+            Self::RunNoHostAhead => {
+                write!(f, "it ended early, when some hosts had been computed beyond that end")
+            }
+            Self::BetOnNoPeers => {
+                write!(f, "a client had been computed beyond a packet that it did not ask for")
+            }
             Self::AvoidSnapshot { at, cause } => {
                 write!(f, "its snapshot at {at} was of no use: {cause}")
             }

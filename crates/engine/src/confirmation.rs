@@ -5,14 +5,11 @@
 //! one after another, each from its start to the end. If all make the same records, and so send the
 //! same packets, then by induction over time the unpacked run is the same run.
 
-use std::fs::File;
-use std::io::{self, IoSlice, Read};
-use std::ops::{ControlFlow, Range};
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::thread;
 use std::time::Duration;
 
@@ -22,17 +19,10 @@ use tidelock_protocol::mailbox::Obstacle;
 use tidelock_protocol::{HostId, Instant, prefetch};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::machine::free_bytes;
 use crate::placement::Placement;
+use crate::stash::{PIECE_BYTES, Piece, Stash};
 use crate::{Error, Options, START_A_THREAD, SingleHost, WATCH_PERIOD, cannot, memory};
 
-/// A host's packets go to the file in multiples of this size, since Linux writes whole, aligned pages
-/// more cheaply.
-const PIECE_BYTES: usize = 16 << 10;
-/// Beyond this, hosts are better off unpacked than filling the disk.
-const MAX_FILE_BYTES: u64 = 16 << 30;
-/// The disk is looked at each time that the file has grown by this much.
-const LOOK_BYTES: u64 = 16 << 20;
 /// Each thread has its own copy of the world's table, and these take no more than so much together.
 const MAX_TABLES_BYTES: usize = 256 << 20;
 
@@ -40,19 +30,15 @@ const MAX_TABLES_BYTES: usize = 256 << 20;
 pub struct Transcripts<'a> {
     placement: &'a Placement<'a>,
     folder: &'a Path,
-    file: Arc<File>,
-    file_bytes: AtomicU64,
-    /// Half of what the disk had free at the start. The files of all runs together leave that for traces.
-    reserve_bytes: u64,
+    stash: Stash,
     /// By host. `None` for one that isn't packed.
     hosts: Vec<Option<Box<Mutex<Transcript>>>>,
 }
 
 #[derive(Default)]
 struct Transcript {
-    /// The host's packets, framed as in a mailbox, are these parts of the file and then the rest.
-    pieces: Vec<Range<u64>>,
-    rest: Vec<u8>,
+    /// The host's packets, framed as in a mailbox.
+    pieces: Vec<Piece>,
     records: Xxh3Default,
 }
 
@@ -66,60 +52,45 @@ impl Unwritten {
     }
 }
 
-struct Pieces(Arc<File>, std::vec::IntoIter<Range<u64>>);
-
-impl Read for Pieces {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let Some(piece) = self.1.as_mut_slice().first_mut() else { return Ok(0) };
-        let bytes = into.len().min((piece.end - piece.start) as usize);
-        self.0.read_exact_at(&mut into[..bytes], piece.start)?;
-        piece.start += bytes as u64;
-        piece.is_empty().then(|| self.1.next());
-        Ok(bytes)
-    }
-}
-
 impl<'a> Transcripts<'a> {
-    pub fn new(placement: &'a Placement<'a>, folder: &'a Path) -> Result<Self, Error> {
-        let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
+    pub fn new(
+        placement: &'a Placement<'a>,
+        folder: &'a Path,
+        options: Options,
+    ) -> Result<Self, Error> {
         let hosts = placement.world.hosts().map(|it| placement.pack_of(it).map(|_| Box::default()));
-        let reserve_bytes = free_bytes(&file) / 2;
-        Ok(Self {
-            placement,
-            folder,
-            file: file.into(),
-            file_bytes: 0.into(),
-            reserve_bytes,
-            hosts: hosts.collect(),
-        })
+        Ok(Self { placement, folder, stash: Stash::new(folder, options)?, hosts: hosts.collect() })
     }
 
     pub fn add_packets(
         &self,
         host: HostId,
         Unwritten(rest): &mut Unwritten,
-        frames: &[u8],
+        mut frames: &[u8],
     ) -> Result<(), Error> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
-        if rest.len() + frames.len() < PIECE_BYTES {
-            rest.extend_from_slice(frames);
-            return Ok(());
+        while let Some(part) = frames.split_off(..PIECE_BYTES - rest.len()) {
+            rest.reserve_exact(part.len());
+            rest.extend_from_slice(part);
+            let piece = self.stash.keep(rest);
+            let full = || self.placement.failure(host, Obstacle::ReceivesTooMuch);
+            transcript.lock().pieces.push(piece.ok_or_else(full)?);
         }
-        let left_bytes = (rest.len() + frames.len()) % PIECE_BYTES;
-        let (frames, left) = frames.split_at(frames.len() - left_bytes);
-        let bytes = (rest.len() + frames.len()) as u64;
-        let start = self.file_bytes.fetch_add(bytes, Relaxed);
-        let parts = [rest, frames].map(IoSlice::new);
-        let is_kept = start + bytes <= MAX_FILE_BYTES
-            && (start % LOOK_BYTES + bytes < LOOK_BYTES
-                || free_bytes(&self.file) >= self.reserve_bytes)
-            && rustix::io::pwritev(&self.file, &parts, start) == Ok(bytes as usize);
-        transcript.lock().pieces.push(start..start + bytes);
-        rest.clear();
-        rest.reserve_exact(PIECE_BYTES);
-        rest.shrink_to(PIECE_BYTES);
-        rest.extend_from_slice(left);
-        if is_kept { Ok(()) } else { Err(self.placement.failure(host, Obstacle::ReceivesTooMuch)) }
+        rest.extend_from_slice(frames);
+        Ok(())
+    }
+
+    /// The host has left the last so many `bytes` of its packets in its inbox.
+    pub fn take_back(&self, host: HostId, Unwritten(rest): &mut Unwritten, bytes: usize) {
+        let Some(transcript) = &self.hosts[host.index()] else { return };
+        let mut left = bytes.saturating_sub(rest.len());
+        rest.truncate(rest.len().saturating_sub(bytes));
+        for piece in transcript.lock().pieces.iter_mut().rev() {
+            if left == 0 {
+                break;
+            }
+            left -= piece.shorten(left);
+        }
     }
 
     /// Gives `take` the packets that the host has had so far, in pieces.
@@ -131,9 +102,7 @@ impl<'a> Transcripts<'a> {
     ) -> io::Result<()> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
         for piece in &transcript.lock().pieces {
-            let mut bytes = vec![0; (piece.end - piece.start) as usize];
-            self.file.read_exact_at(&mut bytes, piece.start)?;
-            take(&bytes)?;
+            take(&self.stash.read(piece)?)?;
         }
         take(rest)
     }
@@ -141,7 +110,7 @@ impl<'a> Transcripts<'a> {
     /// The host has had its last packet.
     pub fn end_packets(&self, host: HostId, Unwritten(rest): Unwritten) {
         if let Some(transcript) = &self.hosts[host.index()] {
-            transcript.lock().rest = rest;
+            transcript.lock().pieces.push(Piece::Held(rest));
         }
     }
 
@@ -214,8 +183,8 @@ impl<'a> Transcripts<'a> {
         end: Instant,
     ) -> Result<(), Error> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
-        let Transcript { pieces, rest, records } = std::mem::take(&mut *transcript.lock());
-        let arrivals = Pieces(self.file.clone(), pieces.into_iter()).chain(io::Cursor::new(rest));
+        let Transcript { pieces, records } = std::mem::take(&mut *transcript.lock());
+        let arrivals = self.stash.reader(pieces);
         single_host.begin(host, self.placement.world.name(host), Box::new(arrivals));
         let mut again = Xxh3Default::new();
         let mut listener = |frames: &[u8]| {

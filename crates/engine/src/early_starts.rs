@@ -37,6 +37,8 @@ const MAX_STAKE: u32 = 4;
 pub struct EarlyStarts {
     /// By host.
     hosts: Vec<Start>,
+    /// No start window ends later.
+    pub last_window_end: Instant,
     /// The hosts that may be started early, in the order of their starts.
     candidates: Vec<HostId>,
     progress: Mutex<Progress>,
@@ -76,7 +78,7 @@ pub fn last_early_start(world: World<'_>, options: Options) -> Option<Instant> {
 
 /// Returns each host's start time, or zero if it expects a notice or the run makes no bets.
 fn start_times(world: World<'_>, options: Options) -> Vec<Instant> {
-    if !options.starts_early || options.workers == 1 || options.strict_lockstep {
+    if !options.makes_bets || options.workers == 1 || options.strict_lockstep {
         return vec![Instant::ZERO; world.host_count()];
     }
     let mut times = vec![Instant::NEVER; world.host_count()];
@@ -108,7 +110,9 @@ impl EarlyStarts {
             first_arrival: AtomicInstant::new(Instant::NEVER),
             reached: AtomicInstant::new(Instant::ZERO),
         };
+        let last_start = candidates.last().map(|host| times[host.index()]);
         Self {
+            last_window_end: last_start.map_or(Instant::ZERO, |at| at + START_WINDOW),
             hosts: times.into_iter().map(start).collect(),
             candidates,
             progress: Mutex::default(),

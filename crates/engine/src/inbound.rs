@@ -31,6 +31,8 @@ pub struct InboundQueue {
     /// The scheduler need not be told of arrivals at or after this time. It already knows of an
     /// earlier event of this host's, or will learn of one when the host's turn ends.
     known_from: Instant,
+    /// In a run with [bets](crate::bets): the host has been computed as if nothing more arrived before this.
+    pub reached: Instant,
 }
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ impl Default for InboundQueue {
             first_unsorted: Instant::NEVER,
             backlog: None,
             known_from: Instant::ZERO,
+            reached: Instant::ZERO,
         }
     }
 }
@@ -88,7 +91,15 @@ impl InboundQueue {
         self.known_from
     }
 
-    /// Between two turns: the earliest event of which the scheduler has been told.
+    /// The host has lowered its horizon, so new packets may precede those that didn't fit its inbox.
+    pub fn requeue_overflow(&mut self) {
+        for packet in self.backlog.iter_mut().flat_map(|backlog| backlog.overflow.drain(..)) {
+            self.first_unsorted = self.first_unsorted.min(packet.arrival);
+            self.unsorted.push(packet);
+        }
+    }
+
+    /// The earliest event of which the scheduler has been told, or zero during a turn.
     pub fn first_known_event(&self) -> Instant {
         self.known_from
     }

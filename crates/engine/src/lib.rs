@@ -5,6 +5,7 @@
 mod allowance;
 mod attempted;
 mod beats;
+mod bets;
 mod binary;
 mod census;
 mod confirmation;
@@ -24,6 +25,7 @@ mod meter;
 mod packet_log;
 mod parker;
 mod parking;
+mod peers;
 mod placement;
 mod requests;
 mod router;
@@ -36,6 +38,7 @@ mod single_host;
 mod snapshot;
 mod spill;
 mod spool;
+mod stash;
 mod traps;
 mod worker;
 
@@ -83,8 +86,11 @@ pub struct Options {
     pub workers: usize,
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
-    /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Change::StartNoHostEarly`].
-    pub starts_early: bool,
+    /// Whether hosts may run further than is known to be safe, at the risk of [`Change::StartNoHostEarly`] and
+    /// [`Change::RunNoHostAhead`].
+    pub makes_bets: bool,
+    /// Whether it may also be bet that clients hear only from their peers, at the risk of [`Change::BetOnNoPeers`].
+    pub bets_on_peers: bool,
     /// The run ends here if that is before its stop time. Until then no host can tell.
     pub until: Instant,
     /// If the watcher interrupts, each host writes its last records wherever it is, and the run is no error.
@@ -107,7 +113,7 @@ pub struct Options {
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
-    /// Whether an unpacked run is to find out if packing would cost less.
+    /// Whether a run that isn't wholly packed is to find out if packing would cost less.
     pub weighs_packing: bool,
     /// The real CPU time that a host may use while its clock hardly moves, before the attempt is given up.
     pub cpu_budget: Duration,
@@ -279,6 +285,7 @@ fn attempt(
 ) -> Result<Summary, Error> {
     let world = world_in(table)?;
     let weighs_packing = options.weighs_packing && packing.is_none();
+    let spares_hosts = packing.as_ref().is_some_and(|packing| packing.limits.spared_hosts > 0);
     let snapshots = snapshots
         .filter(|_| {
             observers.tap.is_none()
@@ -308,7 +315,8 @@ fn attempt(
             _ => error,
         }
     };
-    let transcripts = packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
+    let transcripts =
+        packing.map(|_| Transcripts::new(&placement, scratch_folder, options)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
     let mut shared = SharedMemory::new(table, placement.processes, options, scratch_folder, false)?;
@@ -317,6 +325,9 @@ fn attempt(
     let parking = Parking::new(shared.clone(), &shared.spill_file.folder, options.workers)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
+    // A snapshot has no list of a host's peers.
+    let options =
+        Options { bets_on_peers: options.bets_on_peers && snapshots.is_none(), ..options };
     let mut state = RunState::new(
         &placement,
         &shared,
@@ -421,7 +432,7 @@ fn attempt(
         },
     )?;
     is_interrupted.then(show_last_output);
-    let better_packed = (weighs_packing && is_dense)
+    let better_packed = (options.weighs_packing && is_dense && (weighs_packing || spares_hosts))
         .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
         .flatten();
     let unpackable = (world.host_count() >= MANY_HOSTS)

@@ -38,6 +38,13 @@ impl KeptPackets {
             kept.extend_from_slice(frames);
         }
     }
+
+    /// The host has left the last so many `bytes` in its inbox.
+    pub fn take_back(&mut self, bytes: usize) {
+        if let Some(kept) = &mut self.0 {
+            kept.truncate(kept.len().saturating_sub(bytes));
+        }
+    }
 }
 
 pub struct Measurer {

@@ -39,6 +39,9 @@ pub struct PackLimits {
     /// The cause may well be the machine's, so it is not kept for other runs.
     #[serde(skip)]
     is_off: bool,
+    /// So many hosts keep real processes, and so need no confirmation.
+    #[serde(skip)]
+    pub spared_hosts: usize,
 }
 
 /// The paths of the programs that a host runs.
@@ -69,6 +72,12 @@ impl fmt::Display for PackFailure {
 impl PackLimits {
     pub fn exclude(&mut self, kinds: BTreeSet<HostKind>) {
         self.unpackable.extend(kinds);
+    }
+
+    /// Adds what an attempt has found, after which all that can be packed is.
+    pub fn take_over(&mut self, found: &Self) {
+        self.exclude(found.unpackable.clone());
+        self.spared_hosts = 0;
     }
 
     /// Afterwards the same failure can't happen again.
@@ -200,6 +209,7 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
     let min_hosts = if is_shared_out { MIN_HOSTS_PER_WORKER * options.workers } else { 0 };
     let min_hosts = min_hosts.max(world.host_count() / MAX_RARITY);
     kinds.retain(|kind, hosts| hosts.len() >= min_hosts && !limits.unpackable.contains(kind));
+    spare_busiest(&mut kinds, world.host_count(), limits.spared_hosts);
 
     let usual = (machine::max_mappings() / MAPPINGS_PER_PROCESS) as usize;
     let max_processes = limits.max_processes.unwrap_or(usual).min(Home::COUNT);
@@ -217,6 +227,18 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
         }
     }
     packs
+}
+
+/// Takes hosts out of the `kinds` until so many of all the `hosts` are `spared`. A host's confirmation costs what its
+/// traffic does, and the busiest are usually the first of the rarest kind.
+fn spare_busiest<T>(kinds: &mut BTreeMap<HostKind, Vec<T>>, hosts: usize, spared: usize) {
+    let mut kinds = Vec::from_iter(kinds.values_mut());
+    kinds.sort_by_key(|members| members.len());
+    let packed: usize = kinds.iter().map(|members| members.len()).sum();
+    let mut left = spared.saturating_sub(hosts - packed);
+    for members in kinds {
+        left -= members.drain(..left.min(members.len())).len();
+    }
 }
 
 fn pack_with_room<'a>(

@@ -62,8 +62,13 @@ impl<'a> Router<'a> {
                 let slot = &self.state.hosts[train[0].0.index()];
                 let mut inbound = slot.inbound.lock();
                 for &(destination, packet) in train {
-                    if packet.arrival < slot.start_window_end {
+                    if packet.arrival < self.state.early_starts.last_window_end
+                        && packet.arrival < slot.start_window_end
+                    {
                         self.state.early_starts.note_arrival(destination, packet.arrival)?;
+                    }
+                    if packet.arrival < inbound.reached {
+                        return Err(self.state.bets.lose());
                     }
                     // SAFETY: the logs live as long as the queues, and the scheduler hears of the
                     // arrival before the sender is released, so `delivered_by` holds.

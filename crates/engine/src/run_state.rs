@@ -12,6 +12,7 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::beats::Beats;
+use crate::bets::Bets;
 use crate::confirmation::{Transcripts, Unwritten};
 use crate::cores::Cores;
 use crate::early_starts::EarlyStarts;
@@ -21,6 +22,7 @@ use crate::meter::CpuMeter;
 use crate::packet_log::PacketLog;
 use crate::parker::Parker;
 use crate::parking::ParkedPages;
+use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::scheduler::{Latency, Scheduler};
 use crate::shared_memory::{MailboxKey, SharedMemory};
@@ -47,6 +49,7 @@ pub struct RunState<'a> {
     pub pack_cpus: Vec<Mutex<Option<u32>>>,
     pub scheduler: Scheduler,
     pub early_starts: EarlyStarts,
+    pub bets: Bets,
     pub measurer: Measurer,
     pub spool: Spool,
     /// By worker. Others read a log's packets even after its worker has gone.
@@ -89,6 +92,7 @@ pub struct MailboxAccess {
     /// The latest packets of a packed host, which its transcript doesn't have yet.
     pub unwritten: Unwritten,
     pub kept: KeptPackets,
+    pub peers: Peers,
 }
 
 /// What the workers have learnt of the hosts, besides their records.
@@ -119,7 +123,11 @@ impl<'a> RunState<'a> {
         let pack_of = |host| placement.pack_of(host);
         let (end, workers) = (world.stop_time().min(options.until), options.workers);
         let end = if observers.shell.is_some() { Instant::NEVER } else { end };
-        let scheduler = Scheduler::new(&latencies, end, workers, pack_of, options.strict_lockstep);
+        let (bets, regions) = Bets::new(world, &latencies, options);
+        let scheduler = match regions {
+            Some(regions) => Scheduler::with_regions(&latencies, end, regions),
+            None => Scheduler::new(&latencies, end, workers, pack_of, options.strict_lockstep),
+        };
         let early_starts = EarlyStarts::new(world, options);
         let host = |host| HostSlot {
             start_window_end: early_starts.window_end(host),
@@ -131,6 +139,7 @@ impl<'a> RunState<'a> {
                 beats: Beats::default(),
                 unwritten: Unwritten::default(),
                 kept: KeptPackets::default(),
+                peers: Peers::default(),
             }),
             inbound: Mutex::default(),
         };
@@ -151,6 +160,7 @@ impl<'a> RunState<'a> {
             pack_cpus: (0..placement.processes.packs).map(|_| Mutex::default()).collect(),
             scheduler,
             early_starts,
+            bets,
             measurer: Measurer::new(options),
             spool: Spool::new(world.host_count()),
             logs: (0..workers).map(|_| Mutex::default()).collect(),
@@ -179,7 +189,8 @@ impl<'a> RunState<'a> {
 
     /// Ends the attempt. The first cause is the one reported.
     pub fn abort(&self, error: Error) {
-        self.error.lock().get_or_insert(self.early_starts.doubt(error, self.time()));
+        let error = self.bets.doubt(self.early_starts.doubt(error, self.time()));
+        self.error.lock().get_or_insert(error);
         self.is_aborted.store(true, SeqCst);
         for worker in 0..self.cores.workers() {
             let doorbell = self.shared.doorbell_of_worker(worker);
@@ -273,13 +284,16 @@ impl<'a> RunState<'a> {
         host: HostId,
         due: &mut Due,
         mailbox: &mut Mailbox,
-        (unwritten, kept): (&mut Unwritten, &mut KeptPackets),
+        (unwritten, kept, peers): (&mut Unwritten, &mut KeptPackets, &mut Peers),
     ) -> Instant {
         let mut inbound = self.hosts[host.index()].inbound.lock();
         mailbox.command.has_more_packets = inbound.deliver(due, &mut mailbox.inbox).into();
         let next_arrival = inbound.next_arrival();
         drop(inbound);
         kept.add(mailbox.inbox.contents(), self.hosts.len());
+        if self.bets.follows_peers() && !peers.note_received(mailbox.inbox.contents()) {
+            self.bets.stop_following_peers();
+        }
         if let (Some(transcripts), frames @ [_, ..]) = (self.transcripts, mailbox.inbox.contents())
         {
             transcripts

@@ -236,6 +236,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             drops_packets: 1,
             reaches_shell: 0,
             host,
+            trusted_peer: host,
             next: doorbell,
             worker: doorbell,
             cpu,

@@ -17,12 +17,13 @@ use crate::cores;
 use crate::crowding::Mover;
 use crate::inbound::Due;
 use crate::parker::Parker;
+use crate::peers::Peers;
 use crate::router::Router;
 use crate::run_state::{MailboxAccess, RunState};
 use crate::scheduler::Turn;
 use crate::shared_memory::MailboxKey;
 use crate::spool::Deferral;
-use crate::{Error, requests, traps};
+use crate::{Change, Error, requests, traps};
 
 pub struct Worker<'a> {
     state: &'a RunState<'a>,
@@ -39,6 +40,10 @@ pub struct Worker<'a> {
     on_requests: Duration,
     /// The real time of all turns since the last pause, less their requests, which restoring makes too.
     busy: Duration,
+    /// The [`TurnCommand::trusted_peer`] of each of the turns.
+    trusted_peers: Vec<HostId>,
+    /// The hosts that have paused, and their own next events.
+    paused: Vec<(HostId, Instant)>,
     /// The mailbox of each of the turns.
     mailboxes: Vec<Doorbell>,
     /// The events to report to the scheduler when the turns are over: arrivals of packets, and the
@@ -81,6 +86,8 @@ impl<'a> Worker<'a> {
             starts: Vec::new(),
             on_requests: Duration::ZERO,
             busy: Duration::ZERO,
+            trusted_peers: Vec::new(),
+            paused: Vec::new(),
             mailboxes: Vec::new(),
             expected,
             stopped,
@@ -133,6 +140,9 @@ impl<'a> Worker<'a> {
         let horizon = state.end();
         if !state.is_interrupted() {
             state.early_starts.check_end(horizon)?;
+            if own.iter().any(|host| state.hosts[host.index()].inbound.lock().reached > horizon) {
+                return Err(Change::RunNoHostAhead.into());
+            }
         }
         let last = |&host| Turn {
             host,
@@ -140,6 +150,7 @@ impl<'a> Worker<'a> {
             horizon,
             lone_horizon: horizon,
             min_reply_delay: Span::MAX,
+            limit: horizon,
         };
         for hosts in own.chunks(Processes::MAILBOXES_PER_PACK as usize) {
             self.turns = hosts.iter().map(last).collect();
@@ -215,7 +226,7 @@ impl<'a> Worker<'a> {
         let mut metronome = Metronome::start();
         self.assign_mailboxes();
         self.may_defer = self.turns.len() == 1 && !is_last;
-        let (turns, mailboxes) = (take(&mut self.turns), take(&mut self.mailboxes));
+        let (mut turns, mailboxes) = (take(&mut self.turns), take(&mut self.mailboxes));
         let state = self.state;
         let inbound = |turn: &Turn| state.hosts[turn.host.index()].inbound.lock();
         let doorbell_of = |turn: &Turn| state.placement.doorbell_of(turn.host);
@@ -224,6 +235,7 @@ impl<'a> Worker<'a> {
             state.shared.prefetch_mailbox(mailbox);
         }
         turns.iter().for_each(|turn| inbound(turn).prefetch_start());
+        self.bet_on_peers(&mut turns);
         for ahead in 0..turns.len() + TURNS_AHEAD {
             // What a stopped host has not been given by its last turn may have left the log.
             if let Some(&turn) = turns.get(ahead).filter(|_| !is_last) {
@@ -254,6 +266,10 @@ impl<'a> Worker<'a> {
         mailboxes.iter().for_each(|&mailbox| state.shared.prefetch_mailbox(mailbox));
         turns.iter().try_for_each(|turn| self.read_report(*turn, metronome.elapsed()))?;
         self.router.route(&mut self.expected)?;
+        // Whoever sees a host's next event must find all that the host has sent before it.
+        for (host, own) in self.paused.drain(..) {
+            self.expected.push((host, state.hosts[host.index()].inbound.lock().next_event(own)));
+        }
         self.scale_costs_to(metronome.elapsed());
         self.busy += metronome.elapsed().saturating_sub(self.on_requests);
         self.note_starts(metronome.elapsed());
@@ -263,6 +279,30 @@ impl<'a> Worker<'a> {
         (self.turns, self.mailboxes) = (turns, mailboxes);
         self.mover.between_turns(metronome.now());
         Ok(())
+    }
+
+    /// Extends the `turns` of clients until one of their [`Peers`] could reach them.
+    fn bet_on_peers(&mut self, turns: &mut [Turn]) {
+        let state = self.state;
+        self.trusted_peers.clear();
+        self.trusted_peers.extend(turns.iter().map(|turn| turn.host));
+        if !state.bets.follows_peers() {
+            return;
+        }
+        // This must be read first. A packet that a peer's queue lacks below then arrives after it.
+        let safe_horizon = state.scheduler.safe_horizons();
+        let first_event = |peer: HostId| {
+            state.hosts[peer.index()].inbound.lock().first_known_event().min(safe_horizon(peer))
+        };
+        for (turn, trusted_peer) in turns.iter_mut().zip(&mut self.trusted_peers) {
+            let peers = &state.hosts[turn.host.index()].access.lock().peers;
+            if let Some((newest, horizon)) = peers.horizon(first_event)
+                && let horizon = horizon.min(turn.limit)
+                && horizon > turn.lone_horizon
+            {
+                (turn.horizon, turn.lone_horizon, *trusted_peer) = (horizon, horizon, newest);
+            }
+        }
     }
 
     fn report_counts(&mut self) {
@@ -322,8 +362,9 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, is_trimmable, beats, unwritten, kept, .. } =
-            &mut *state.hosts[host.index()].access.lock();
+        let MailboxAccess {
+            key, cpu: host_cpu, is_trimmable, beats, unwritten, kept, peers, ..
+        } = &mut *state.hosts[host.index()].access.lock();
         let last_cpu = match state.placement.processes.pack_at(mailbox) {
             None => host_cpu.replace(cpu as u32),
             // A pack's first mailbox names its process.
@@ -350,12 +391,13 @@ impl<'a> Worker<'a> {
             drops_packets: 0,
             reaches_shell: 0,
             host,
+            trusted_peer: self.trusted_peers[index],
             next,
             worker,
             cpu,
         };
         let due = &mut self.due[index % (TURNS_AHEAD + 1)];
-        let next_arrival = state.deliver(host, due, mailbox, (unwritten, kept));
+        let next_arrival = state.deliver(host, due, mailbox, (unwritten, kept, peers));
         if let Some(transcripts) = state.transcripts.filter(|_| is_last != 0) {
             transcripts.end_packets(host, take(unwritten));
         }
@@ -368,7 +410,7 @@ impl<'a> Worker<'a> {
     fn serve(&mut self, host: HostId) -> Result<bool, Error> {
         let state = self.state;
         let slot = &state.hosts[host.index()];
-        let MailboxAccess { key, unwritten, kept, .. } = &mut *slot.access.lock();
+        let MailboxAccess { key, unwritten, kept, peers, .. } = &mut *slot.access.lock();
         let mailbox = state.shared.mailbox(key);
         if matches!(mailbox.report.status, TurnReport::PAUSED | TurnReport::STOPPED) {
             return Ok(false);
@@ -380,7 +422,7 @@ impl<'a> Worker<'a> {
             return state.measurer.serve(state, host, kept, mailbox).map(|()| true);
         }
         if mailbox.report.status == TurnReport::TELLS_SHELL {
-            self.collect(host, mailbox)?;
+            self.collect(host, mailbox, peers)?;
             self.router.route(&mut self.expected)?;
             return state.tell_shell(host, mailbox).map(|()| true);
         }
@@ -392,13 +434,13 @@ impl<'a> Worker<'a> {
             self.on_requests += traps::wall_clock() - began;
             return served;
         }
-        self.collect(host, mailbox)?;
+        self.collect(host, mailbox, peers)?;
         self.router.route(&mut self.expected)?;
         if mailbox.inbox.contents().is_empty() && mailbox.command.has_more_packets != 0 {
             let due = &mut self.due[0];
             slot.inbound.lock().take_due(Instant::ZERO, due);
             due.prefetch();
-            state.deliver(host, due, mailbox, (unwritten, kept));
+            state.deliver(host, due, mailbox, (unwritten, kept, peers));
         }
         Ok(true)
     }
@@ -411,8 +453,8 @@ impl<'a> Worker<'a> {
         let mailbox = state.shared.mailbox(&mut access.key);
         self.records += u64::from(mailbox.report.records);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
-        self.collect(host, mailbox)?;
-        let TurnReport { status, time, obstacle, .. } = mailbox.report;
+        self.collect(host, mailbox, &mut access.peers)?;
+        let TurnReport { status, time, obstacle, client_sockets, .. } = mailbox.report;
         if obstacle != 0 && !std::mem::replace(&mut access.is_unpackable, true) {
             state.findings.lock().unpackable.push(host);
         }
@@ -422,14 +464,36 @@ impl<'a> Worker<'a> {
         if self.is_early {
             state.early_starts.note_end_of_turn(turn, mailbox.command.horizon)?;
         }
-        match status {
-            TurnReport::PAUSED if time >= mailbox.command.horizon => {
-                let time = time.min(state.next_turn_for_shell(mailbox.command.horizon));
-                self.expected
-                    .push((host, state.hosts[host.index()].inbound.lock().next_event(time)));
+        let horizon = mailbox.command.horizon;
+        let reached = match status {
+            TurnReport::PAUSED if time >= horizon => {
+                self.paused.push((host, time.min(state.next_turn_for_shell(horizon))));
+                horizon
             }
-            TurnReport::STOPPED => self.stopped.push((host, time)),
+            TurnReport::STOPPED => {
+                self.stopped.push((host, time));
+                horizon.min(time + Span::from_nanos(1))
+            }
             _ => return Err(state.damaged(host)),
+        };
+        if !state.bets.are_made() || turn.since == Instant::NEVER {
+            return Ok(());
+        }
+        access.peers.note_sockets(client_sockets, turn.since);
+        let mut inbound = state.hosts[host.index()].inbound.lock();
+        if horizon < turn.horizon && status == TurnReport::PAUSED {
+            // The host has written to a new peer, whose reply may precede what is left in the inbox.
+            let left = mailbox.inbox.contents();
+            self.router.post(left).ok_or_else(|| state.damaged(host))?;
+            inbound.requeue_overflow();
+            access.kept.take_back(left.len());
+            if let Some(transcripts) = state.transcripts {
+                transcripts.take_back(host, &mut access.unwritten, left.len());
+            }
+        }
+        inbound.reached = inbound.reached.max(reached);
+        if inbound.next_arrival() < reached && !state.is_interrupted() {
+            return Err(state.bets.lose());
         }
         Ok(())
     }
@@ -448,9 +512,17 @@ impl<'a> Worker<'a> {
     }
 
     /// Empties a host's outbox and records.
-    fn collect(&mut self, host: HostId, mailbox: &mut Mailbox) -> Result<(), Error> {
+    fn collect(
+        &mut self,
+        host: HostId,
+        mailbox: &mut Mailbox,
+        peers: &mut Peers,
+    ) -> Result<(), Error> {
         let state = self.state;
         self.router.post(mailbox.outbox.contents()).ok_or_else(|| state.damaged(host))?;
+        if state.bets.follows_peers() {
+            peers.note_sent(state.world, host, mailbox.outbox.contents());
+        }
         mailbox.outbox.clear();
         if std::mem::take(&mut mailbox.report.has_frames) != 0 {
             self.pass_on(host, mailbox.records.contents())?;

@@ -274,6 +274,9 @@ pub struct TurnCommand {
     /// Nonzero if the horizon lies past the time of a [shell](crate::shell).
     pub reaches_shell: u32,
     pub host: HostId,
+    /// The horizon allows for this host's replies already, so a packet for it lowers nothing. If there is no
+    /// such peer, this is `host` itself.
+    pub trusted_peer: HostId,
     /// Whom to ring when the turn is over. A pack's own doorbell means that it goes on with its
     /// next mailbox.
     pub next: Doorbell,
@@ -298,6 +301,8 @@ pub struct TurnReport {
     pub records: u32,
     /// Nonzero if `Mailbox::records` holds frames. In most turns it doesn't, and stays untouched.
     pub has_frames: u32,
+    /// How many IP sockets the host has open, or `u32::MAX` if it has ever bound one.
+    pub client_sockets: u32,
 }
 
 impl TurnReport {

@@ -223,7 +223,7 @@ impl<'a> Alone<'a> {
         };
         // A capture can't begin again, so it makes no bets.
         let options =
-            tidelock_engine::Options { until, starts_early: false, ..self.engine_options() };
+            tidelock_engine::Options { until, makes_bets: false, ..self.engine_options() };
         tidelock_engine::run(
             &self.table,
             &self.inputs(Calls::Direct)?,

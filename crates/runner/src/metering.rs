@@ -25,14 +25,16 @@ const HOSTS_A_DISTURBANCE: u64 = 4;
 pub struct Hints {
     metered: BTreeMap<HostKind, Hint>,
     watched: BTreeSet<HostKind>,
+    /// Whether a client has been written to by a host that it hadn't written to.
+    pub(crate) has_strangers: bool,
     /// That of the present scenario.
     file: MemoFile,
     /// Whether the file has hints, or has had some.
     is_on_file: bool,
 }
 
-/// What the file holds: the kinds that are metered, and those that are watched.
-type Memo = (Vec<(HostKind, Hint)>, BTreeSet<HostKind>);
+/// What the file holds: the kinds that are metered, those that are watched, and whether there are strangers.
+type Memo = (Vec<(HostKind, Hint)>, BTreeSet<HostKind>, bool);
 
 #[derive(Serialize, Deserialize)]
 struct Hint {
@@ -50,14 +52,21 @@ impl Hints {
         }
         let memo: Option<Memo> = file.read();
         (self.file, self.is_on_file) = (file, memo.is_some());
-        let (metered, watched) = memo.unwrap_or_default();
+        let (metered, watched, has_strangers) = memo.unwrap_or_default();
+        self.has_strangers = has_strangers;
         self.metered.extend(metered);
         self.watched.extend(watched);
     }
 
     fn keep(&mut self) {
-        self.file.write(&(Vec::from_iter(&self.metered), &self.watched));
+        self.file.write(&(Vec::from_iter(&self.metered), &self.watched, self.has_strangers));
         self.is_on_file = true;
+    }
+
+    /// No later run of the scenario bets on peers.
+    pub(crate) fn expect_strangers(&mut self) {
+        self.has_strangers = true;
+        self.keep();
     }
 
     /// Returns the table of `world` with these hints, and with those that follow from the settings of the `original`

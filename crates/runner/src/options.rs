@@ -66,7 +66,8 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             records_only_events: self.detail_for(scenario) == Detail::VerdictOnly,
-            starts_early: true,
+            makes_bets: true,
+            bets_on_peers: true,
             until: self.until,
             keeps_interrupted: false,
             shows_accesses: false,
@@ -78,7 +79,7 @@ impl Options {
             runs_code_in_place: self.is_screen && self.uses_cpuid_faulting && can_trap_cpuid(),
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,
-            weighs_packing: self.pack_mode == PackMode::Auto && hosts >= MANY_HOSTS,
+            weighs_packing: self.pack_mode.is_open_to_advice() && hosts >= MANY_HOSTS,
             cpu_budget: scenario.cpu_budget(),
             memory_budget_bytes: scenario.memory_budget_bytes().map(|bytes| match self.is_replay {
                 true => bytes.saturating_add(bytes / 8 + REPLAY_BYTES + held_bytes()),

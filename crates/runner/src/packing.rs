@@ -22,14 +22,21 @@ pub enum PackMode {
     Auto,
     /// Each packed host is run again in real processes, which makes the run exact.
     Confirmed,
+    /// As [`Self::Confirmed`], but so many hosts keep real processes, unless it costs less to pack all.
+    AllBut(usize),
     /// A wild pointer may reach a neighbour unnoticed, so such a run is good only for screening.
     Unconfirmed,
 }
 
 impl PackMode {
-    /// Whether it packs all that can be packed, at any cost.
+    /// Whether it packs hosts at any cost.
     pub fn is_packed(self) -> bool {
-        matches!(self, Self::Confirmed | Self::Unconfirmed)
+        matches!(self, Self::Confirmed | Self::AllBut(_) | Self::Unconfirmed)
+    }
+
+    /// Whether it packs all hosts if that is found to cost less.
+    pub(crate) fn is_open_to_advice(self) -> bool {
+        matches!(self, Self::Auto | Self::AllBut(_))
     }
 }
 
@@ -56,11 +63,17 @@ impl Packer {
         // Some kinds of host are kept out of packs only by what it takes to confirm them.
         let is_screening = options.pack_mode == PackMode::Unconfirmed;
         let file = MemoFile::about("packing", (scenario.text(), programs, is_screening));
+        let mut memo: Memo = file.read().unwrap_or_default();
+        if let PackMode::AllBut(spared_hosts) = options.pack_mode
+            && !memo.pays
+        {
+            memo.limits.spared_hosts = spared_hosts;
+        }
         Self {
             options,
             lacks_processes: options.pack_mode == PackMode::Auto
                 && !machine::has_processes_for(hosts),
-            memo: file.read().unwrap_or_default(),
+            memo,
             file,
             expected: None,
         }
@@ -106,7 +119,8 @@ impl Packer {
     }
 
     pub fn learn_that_it_pays(&mut self, limits: &PackLimits) {
-        self.memo = Memo { limits: limits.clone(), pays: true };
+        self.memo.limits.take_over(limits);
+        self.memo.pays = true;
         self.file.write(&self.memo);
     }
 

@@ -16,14 +16,14 @@ pub struct Plan<'a> {
     pub hints: &'a mut Hints,
     /// What the original of a replay has found out about its hosts.
     pub findings: Option<&'a Settings>,
-    /// Whether hosts may start ahead of their horizons.
-    pub starts_early: bool,
+    /// Whether hosts may run further than is known to be safe.
+    pub makes_bets: bool,
 }
 
 impl<'a> Plan<'a> {
     /// Packs nothing, and uses no snapshots.
     pub fn plain(hints: &'a mut Hints) -> Self {
-        Self { packer: None, snapshots: None, hints, findings: None, starts_early: true }
+        Self { packer: None, snapshots: None, hints, findings: None, makes_bets: true }
     }
 
     /// Makes the `change`, after which an attempt at `world` can't end for the same reason. Fails if it can't be made.
@@ -40,7 +40,8 @@ impl<'a> Plan<'a> {
                 }
             }
             (Change::WatchFirstStores { host }, ..) => self.hints.watch(world, host),
-            (Change::StartNoHostEarly, ..) => self.starts_early = false,
+            (Change::StartNoHostEarly | Change::RunNoHostAhead, ..) => self.makes_bets = false,
+            (Change::BetOnNoPeers, ..) => self.hints.expect_strangers(),
             (Change::AvoidSnapshot { at, .. }, _, Some(snapshots)) => {
                 snapshots.restore_no_later_than(*at - Span::from_nanos(1));
             }

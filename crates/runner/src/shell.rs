@@ -124,7 +124,7 @@ impl<'a> Shell<'a> {
         let (original, world) = (self.original, self.world());
         let inputs = WarmState::default().inputs(original.source.clone(), Calls::Direct)?.lenient();
         let options = tidelock_engine::Options {
-            starts_early: false,
+            makes_bets: false,
             keeps_payloads: false,
             ..Options { is_replay: true, ..options }
                 .for_engine(&original.recipe.scenario, world.host_count())

@@ -148,10 +148,11 @@ impl Simulator<'_> {
     ) -> Result<Attempted<Simulated>> {
         options.runs_code_in_place &= self.options.runs_code_in_place;
         // What an observer has been shown can't be taken back.
-        options.starts_early &= self.plan.starts_early
+        options.makes_bets &= self.plan.makes_bets
             && !options.follows_output
             && observers.tap.is_none()
             && observers.excerpt.is_none();
+        options.bets_on_peers &= !self.plan.hints.has_strangers;
         let world = World::new(table).expect("the builder wrote it");
         let writer = Writer::with_detail(self.out, table, detail)?;
         let profiler = options.is_profiled.then(Profiler::start);

@@ -212,6 +212,7 @@ fn run(mut next: Next) {
             Next::Pause { next_event } => {
                 crate::tidying::before_pause();
                 mailbox::report_records(kernel().take_record_count());
+                mailbox::report_client_sockets(kernel().client_sockets());
                 yield_turn(TurnReport::PAUSED, next_event);
                 prefetch::for_turn();
                 take_command();
@@ -238,16 +239,16 @@ pub fn yield_turn(status: u32, time: Instant) {
 
 /// Returns when the host's turn has come to this process.
 fn sleep() {
-    wait_for_hand_over();
-    if host().is_over.get() {
-        linux::exit(0);
-    }
-    while let Some(mut remote_call) = host().remote_call.take() {
+    loop {
+        wait_for_hand_over();
+        if host().is_over.get() {
+            linux::exit(0);
+        }
+        let Some(mut remote_call) = host().remote_call.take() else { return };
         let from = remote_call.from;
         remote_call.result = (remote_call.work)();
         host().remote_call.set(Some(remote_call));
         hand_over(from);
-        wait_for_hand_over();
     }
 }
 

@@ -262,7 +262,9 @@ pub fn send(envelope: Envelope, packet: &[u8]) {
     if command.drops_packets != 0 {
         return;
     }
-    command.horizon = command.horizon.min(envelope.arrival + command.min_reply_delay);
+    if envelope.destination != command.trusted_peer {
+        command.horizon = command.horizon.min(envelope.arrival + command.min_reply_delay);
+    }
     if !mail!(outbox).push_packet(envelope, packet) {
         exchange();
         assert!(mail!(outbox).push_packet(envelope, packet), "a packet fits an empty outbox");
@@ -305,6 +307,10 @@ pub fn echo(at: Instant, process: u32, stream: Stream, text: &[u8]) {
 
 pub fn report_records(count: u32) {
     mail!(report).records = count;
+}
+
+pub fn report_client_sockets(count: Option<u32>) {
+    mail!(report).client_sockets = count.unwrap_or(u32::MAX);
 }
 
 /// For the engine to read when the turn ends.

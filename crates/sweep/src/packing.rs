@@ -82,15 +82,18 @@ impl Packing {
 
     /// Returns how to make a first run that is to be a result.
     pub fn exact_mode(&self, admission: &Admission) -> PackMode {
-        let ids_on_host = self.processes.saturating_mul(self.runs_on_host.load(Relaxed));
-        let gains = || {
-            self.pays.load(Relaxed)
-                || admission.is_short_of_ids()
-                || !admission.has_ids_for(ids_on_host)
-        };
-        match self.asked {
-            PackMode::Auto if self.has_many_hosts && gains() => PackMode::Confirmed,
-            asked => asked,
+        if self.asked != PackMode::Auto || !self.has_many_hosts {
+            return self.asked;
+        }
+        let runs_on_host = self.runs_on_host.load(Relaxed);
+        if self.pays.load(Relaxed) {
+            PackMode::Confirmed
+        } else if admission.is_short_of_ids()
+            || !admission.has_ids_for(self.processes.saturating_mul(runs_on_host))
+        {
+            PackMode::AllBut(admission.ids_to_spare(runs_on_host) as usize)
+        } else {
+            PackMode::Auto
         }
     }
 

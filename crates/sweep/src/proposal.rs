@@ -2,6 +2,7 @@
 
 use tidelock_inputs::Hash;
 use tidelock_ledger::Fact;
+use tidelock_protocol::Instant;
 use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, source_of, version};
 use tidelock_scenario::{Course, Fork, Scenario};
@@ -10,12 +11,14 @@ use crate::identity::{USE_ANOTHER, naming};
 use crate::origin::Origin;
 use crate::outset::Outset;
 use crate::simulator::of_run;
+use crate::submitter::first_run::end_of_trial;
 use crate::{Choice, Definition, Error, Result, Store, Sweep, contents};
 
 /// A scenario on this machine, about to be swept.
 pub struct Proposal {
     pub(crate) definition: Definition,
     pub(crate) origin: Origin,
+    pub(crate) end_of_trial: Option<Instant>,
 }
 
 impl Proposal {
@@ -34,6 +37,7 @@ impl Proposal {
             Attempt::new(&scenario, choice.sample.seed, source.clone()).map_err(of_run)?;
         let world = attempt.resolved().world();
         let processes = world.hosts().map(|it| world.plan(it).processes.len().max(1) as u64).sum();
+        let end_of_trial = end_of_trial(world);
         let mut inputs = attempt.looked_at().clone();
         for program in &attempt.resolved().programs {
             let (program, _) = inputs.follow(&source, program.as_ref())?;
@@ -64,7 +68,11 @@ impl Proposal {
         };
         let (path, named) = (definition.path.clone(), definition.inputs.clone());
         let outset = Outset::record(&scenario.places().mounts, &source);
-        Ok(Self { definition, origin: Origin::new(path, source, named, files, choice, outset) })
+        Ok(Self {
+            definition,
+            origin: Origin::new(path, source, named, files, choice, outset),
+            end_of_trial,
+        })
     }
 
     /// Starts the sweep that is proposed, or joins it if it has been started. Whether the files that
@@ -87,7 +95,7 @@ impl Proposal {
 
 /// Returns the sweep that has got the name, which may be another's.
 async fn start(store: &Store, proposal: &Proposal) -> Result<Sweep> {
-    let Proposal { definition, origin } = proposal;
+    let Proposal { definition, origin, .. } = proposal;
     let put_files = async || {
         for file in origin.side_files.iter() {
             contents::put(store, file).await?;

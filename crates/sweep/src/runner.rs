@@ -11,6 +11,7 @@ use std::time::Duration;
 use metrics::histogram;
 use tempfile::TempDir;
 use tidelock_inputs::Listing;
+use tidelock_protocol::Instant as VirtualTime;
 use tidelock_runner::PackMode;
 use tidelock_trace::Manifest;
 use tokio::sync::OnceCell;
@@ -58,6 +59,8 @@ pub struct Runner {
     simulator: Box<dyn Simulator>,
     /// The scenario and its files, if this is the submitter's machine.
     pub(crate) origin: Option<Origin>,
+    /// When a trial of the first run would end, if one may take that run's place.
+    pub(crate) end_of_trial: Option<VirtualTime>,
     pub(crate) is_alone: bool,
     pub(crate) has_peers: bool,
     pub(crate) packing: Packing,
@@ -116,6 +119,7 @@ impl Runner {
             checker_signatures: OnceCell::new(),
             simulator: setup.simulator,
             origin,
+            end_of_trial: setup.proposal.and_then(|proposal| proposal.end_of_trial),
             is_alone: false,
             has_peers: setup.has_peers,
             packing: Packing::new(setup.pack_mode, &sweep.definition),
@@ -402,6 +406,7 @@ impl Runner {
             manner: Manner { pack_mode: self.packing.asked, ..Manner::default() },
             max_unpacked_hosts: u64::MAX,
             skips_checkers: false,
+            until: VirtualTime::NEVER,
             out: out.into(),
         }
     }
@@ -412,10 +417,21 @@ impl Runner {
         run: RunName,
         listing: Arc<Listing>,
     ) -> Result<std::result::Result<Listing, Ending>> {
+        self.dry_run_until(run, listing, VirtualTime::NEVER, &self.admission.enter().await).await
+    }
+
+    /// The same for the part of `run` that comes before `until`.
+    pub(crate) async fn dry_run_until(
+        &self,
+        run: RunName,
+        listing: Arc<Listing>,
+        until: VirtualTime,
+        slot: &JobSlot,
+    ) -> Result<std::result::Result<Listing, Ending>> {
         let folder = self.scratch_folder()?;
         let spec = self.spec(run, listing, 1, &folder.path().join("run"));
-        let spec = RunSpec { skips_checkers: true, ..spec };
-        match self.simulator.run(&spec, &self.admission.enter().await).await {
+        let spec = RunSpec { skips_checkers: true, until, ..spec };
+        match self.simulator.run(&spec, slot).await {
             Ending::Ran => traces::inputs_of(&Manifest::read(&spec.out)?).map(Ok),
             ending => Ok(Err(ending)),
         }

@@ -12,6 +12,7 @@ mod rollbacks;
 mod stale;
 mod status;
 mod team;
+mod trial;
 
 use std::fs;
 use std::net::TcpStream;

@@ -44,6 +44,7 @@
 //!   queue's smallest EOT in [`bounds`], from which any worker computes the LBTS.
 //! - The hosts of a pack share a real process, so they move between workers together. Each pack has
 //!   a run queue of its own, from which one worker at a time takes hosts.
+//! - On one worker, each of the network's [`regions`] has a run queue and a safe time of its own.
 //! - [`Scheduler::claim_early`] gives a turn that this argument doesn't cover. Its caller checks that.
 //! - `--strict-lockstep` is the simple reference. It takes every uplink and downlink as zero, and
 //!   advances all hosts in common windows of the smallest link's latency.
@@ -52,6 +53,7 @@
 
 mod balance;
 mod bounds;
+mod regions;
 mod run_queue;
 #[cfg(test)]
 mod tests;
@@ -67,6 +69,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 use self::balance::{Balancer, Batch};
 pub use self::bounds::AtomicInstant;
 use self::bounds::PublishedBounds;
+pub use self::regions::{MAX_REGIONS, Regions};
 use self::run_queue::{Dispatch, QueuedHost, RunQueue};
 
 /// Lower bounds on the two halves of any path from and to one host.
@@ -89,10 +92,12 @@ pub struct Turn {
     /// The least time from the arrival of a packet that this host sends to the arrival of any
     /// packet that it causes in return.
     pub min_reply_delay: Span,
+    /// No bet may take the horizon beyond this.
+    pub limit: Instant,
 }
 
 pub struct Scheduler {
-    /// One for each worker, followed by one for each pack. To avoid
+    /// One for each worker, followed by one for each pack or region. To avoid
     /// deadlock, a thread that holds one lock never blocks on another, except that a worker takes
     /// its own and then a pack's.
     queues: Vec<Mutex<RunQueue>>,
@@ -103,11 +108,12 @@ pub struct Scheduler {
     queue_of_host: Vec<AtomicU32>,
     bounds: PublishedBounds,
     balancer: Balancer,
+    regions: Option<Regions>,
     /// No packet takes less time than this, and every turn advances its host by at least this much.
     lookahead: Span,
     min_uplink: Span,
     /// By host.
-    uplinks: Vec<Span>,
+    latencies: Vec<Latency>,
     /// The end of the window, in strict lockstep.
     window_end: Option<AtomicInstant>,
     /// No horizon lies beyond this: the next pause, or else the end of the run.
@@ -141,6 +147,8 @@ impl OwnQueues<'_> {
     }
 }
 
+/// The run queue of the first region follows that of the one worker.
+const FIRST_REGION: usize = 1;
 /// Bounds a lone host's turn, so that the progress bar keeps moving.
 const MAX_LONE_TURN: Span = Span::from_secs(1);
 
@@ -180,9 +188,10 @@ impl Scheduler {
             queue_of_host: hosts.map(|host| AtomicU32::new(first_queue(host) as u32)).collect(),
             bounds: PublishedBounds::new(workers, queues),
             balancer: Balancer::new(workers, lookahead),
+            regions: None,
             lookahead,
             min_uplink: least[0],
-            uplinks: uplinks().collect(),
+            latencies: latencies.into(),
             window_end: is_strict.then(|| AtomicInstant::new(Instant::ZERO)),
             end: AtomicInstant::new(end),
             end_of_run: AtomicInstant::new(end),
@@ -201,6 +210,29 @@ impl Scheduler {
         scheduler
     }
 
+    /// For one worker. A host may then be ahead of another by more than the [`stop_delay`], so the caller must check
+    /// that none has passed an early end.
+    pub fn with_regions(latencies: &[Latency], end: Instant, regions: Regions) -> Self {
+        let scheduler = Self::new(latencies, end, 1, |host| Some(regions.of(host)), false);
+        Self { regions: Some(regions), ..scheduler }
+    }
+
+    /// Returns a function that gives, for any host, a time before which each of its packets has been
+    /// [expected](Self::expect) by now.
+    pub fn safe_horizons(&self) -> impl Fn(HostId) -> Instant {
+        let lbts = self.lbts();
+        move |host| {
+            let own = |regions: &Regions| {
+                regions.safe_time(regions.of(host), |region| self.bound_of(region)).0
+            };
+            self.regions.as_ref().map_or(lbts, own) + self.latencies[host.index()].downlink
+        }
+    }
+
+    fn bound_of(&self, region: usize) -> Instant {
+        self.bounds.read(FIRST_REGION + region).lbts
+    }
+
     /// [`Instant::NEVER`] once no host has an event left before the end.
     pub fn lbts(&self) -> Instant {
         self.bounds.lbts()
@@ -209,7 +241,7 @@ impl Scheduler {
     /// Returns a time that the LBTS can't pass until `host` has been given a packet with this `arrival`,
     /// unless the host has stopped or the run ends first.
     pub fn delivered_by(&self, host: HostId, arrival: Instant) -> Instant {
-        arrival + self.uplinks[host.index()]
+        arrival + self.latencies[host.index()].uplink
     }
 
     pub fn end(&self) -> Instant {
@@ -346,8 +378,15 @@ impl Scheduler {
     /// Fills `turns` with runnable hosts for `worker`, and `to_wake` with the idle workers that now
     /// have work too. A worker that gets no turns is marked as idle.
     pub fn claim(&self, worker: usize, turns: &mut Vec<Turn>, to_wake: &mut Vec<usize>) {
-        let (movable, safe_time) = (self.lock(worker), self.safe_time());
-        let mut own = OwnQueues { movable, pack: self.choose_pack(worker, safe_time) };
+        let movable = self.lock(worker);
+        let (pack, safe_time) = if let Some(regions) = &self.regions {
+            let (region, safe_time) = regions.choose(|region| self.bound_of(region));
+            (Some(self.lock(FIRST_REGION + region)), safe_time)
+        } else {
+            let safe_time = self.safe_time();
+            (self.choose_pack(worker, safe_time), safe_time)
+        };
+        let mut own = OwnQueues { movable, pack };
         let waiting = |(queue, _): &LockedQueue<'_>| self.bounds.read(*queue).waiting;
         let own_eot = own.pack.iter().map(waiting).fold(waiting(&own.movable), Instant::min);
         let batch =
@@ -360,7 +399,7 @@ impl Scheduler {
         let lone_safe_time = match batch.dispatches[..] {
             [Dispatch { host, .. }] if self.window_end.is_none() => {
                 let (number, queue) = self.holding(&mut own, host);
-                let others = self.bounds.lbts_without(*number).min(queue.summary().waiting);
+                let others = self.safe_time_without(*number).min(queue.summary().waiting);
                 others.clamp(safe_time, safe_time + MAX_LONE_TURN)
             }
             _ => safe_time,
@@ -375,6 +414,7 @@ impl Scheduler {
                 horizon: end.min(until).min(safe_time + downlink),
                 lone_horizon: end.min(until).min(lone_safe_time + downlink),
                 min_reply_delay: self.min_uplink + downlink,
+                limit: end.min(until),
             }
         }));
         self.publish(&mut own);
@@ -383,6 +423,14 @@ impl Scheduler {
         // Read the LBTS again. A worker that raised it just now may not have seen that this one is
         // idle, and so may not have woken it.
         self.wake(to_wake);
+    }
+
+    /// The safe time of the hosts on a `queue`, as far as the other queues set it.
+    fn safe_time_without(&self, queue: usize) -> Instant {
+        let Some(regions) = &self.regions else { return self.bounds.lbts_without(queue) };
+        let own = queue - FIRST_REGION;
+        let bound = |region| if region == own { Instant::NEVER } else { self.bound_of(region) };
+        regions.safe_time(own, bound).0
     }
 
     /// Adds to `to_wake` the idle workers that have work.
@@ -417,7 +465,14 @@ impl Scheduler {
         self.bounds.publish(from, queue.summary());
         self.bounds.set_idle(worker, false);
         let (lone_horizon, min_reply_delay) = (self.end().min(until), self.min_uplink + downlink);
-        Some(Turn { host, since, horizon: Instant::ZERO, lone_horizon, min_reply_delay })
+        Some(Turn {
+            host,
+            since,
+            horizon: Instant::ZERO,
+            lone_horizon,
+            min_reply_delay,
+            limit: Instant::ZERO,
+        })
     }
 
     /// Moves runnable hosts from the `other` worker's queue to `own`, and adds them to `batch`.

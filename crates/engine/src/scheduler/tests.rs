@@ -30,6 +30,8 @@ struct World<'a> {
     /// By pack: the worker that has turns in it.
     runners: Mutex<[Option<usize>; PACKS]>,
     scheduler: Scheduler,
+    /// What a path takes beyond its uplink and downlink, by the receiver's region and then by the sender's.
+    distances: Vec<Vec<Span>>,
 }
 
 fn pack_of(host: HostId, packed: u32) -> Option<usize> {
@@ -48,7 +50,18 @@ impl<'a> World<'a> {
         let scheduler =
             Scheduler::new(latencies, END, workers, |host| pack_of(host, packed), is_strict);
         let toys = latencies.iter().map(toy).collect();
-        Self { latencies, failure, toys, packed, runners: Mutex::default(), scheduler }
+        let distances = vec![vec![Span::ZERO]];
+        Self { latencies, failure, toys, packed, runners: Mutex::default(), scheduler, distances }
+    }
+
+    fn region_of(&self, host: usize) -> usize {
+        host % self.distances.len()
+    }
+
+    fn with_regions(self) -> Self {
+        let region_of = (0..self.toys.len()).map(|host| self.region_of(host)).collect();
+        let regions = Regions::new(region_of, self.distances.clone(), self.latencies);
+        Self { scheduler: Scheduler::with_regions(self.latencies, END, regions), ..self }
     }
 
     fn take_turn(&self, turn: Turn) {
@@ -70,7 +83,9 @@ impl<'a> World<'a> {
             }
             let mut random = Random::new(now.as_nanos(), "toy", &own.to_string());
             let to = random.below(self.toys.len() as u64) as usize;
-            let delay = self.latencies[own].uplink + self.latencies[to].downlink;
+            let delay = self.latencies[own].uplink
+                + self.latencies[to].downlink
+                + self.distances[self.region_of(to)][self.region_of(own)];
             let arrival = now + delay + Span::from_nanos(random.below(3));
             let mut receiver = self.toys[to].lock();
             receiver.due.insert(arrival);
@@ -183,5 +198,18 @@ proptest! {
         let reference = World::new(&latencies, failure, 1, 0, true).run_in_steps(luck.clone());
         prop_assert_eq!(&world().run_in_threads(&luck), &reference);
         prop_assert_eq!(world().run_in_steps(luck), reference);
+    }
+
+    #[test]
+    fn regions_agree_with_strict_lockstep(
+        parts in prop::collection::vec((0..9_u64, 1..9_u64), 4..24),
+        distances in prop::array::uniform4(prop::array::uniform4(prop_oneof![0..9_u64, 0..900_u64])),
+        luck: u64,
+    ) {
+        let latency = |&(uplink, downlink)| Latency { uplink: Span::from_nanos(uplink), downlink: Span::from_nanos(downlink) };
+        let (latencies, luck) = (Vec::from_iter(parts.iter().map(latency)), Random::new(luck, "", ""));
+        let distances = Vec::from(distances.map(|row| Vec::from(row.map(Span::from_nanos))));
+        let strict = || World { distances: distances.clone(), ..World::new(&latencies, Instant::NEVER, 1, 0, true) };
+        prop_assert_eq!(strict().with_regions().run_in_steps(luck.clone()), strict().run_in_steps(luck));
     }
 }

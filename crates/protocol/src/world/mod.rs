@@ -16,6 +16,7 @@ mod fork;
 pub mod lifecycle;
 pub mod network;
 mod plan;
+mod reach;
 mod scrape;
 pub mod strike;
 pub mod zone;

@@ -11,7 +11,7 @@ const GUESS_BYTES_PER_PROCESS: u64 = 512 << 10;
 /// A packed run that needs real processes for more hosts than this asks before it starts them.
 const GUESS_UNPACKED_HOSTS: u64 = 16;
 /// The ids that a run takes besides its guests': the simulator's threads, and a checker.
-const OWN_PROCESSES: u64 = 8;
+pub(super) const OWN_PROCESSES: u64 = 8;
 /// A worker for fewer processes than this would mostly wait, unless they have much to do.
 const PROCESSES_PER_WORKER: usize = 8;
 /// Each worker needs a pack of its own, and a smaller one than this gains nothing.

@@ -126,6 +126,13 @@ impl Admission {
         self.room.budget.processes / self.room.parallelism.jobs as u64
     }
 
+    /// Returns for how many hosts a packed run may take process ids, if the machine has so many `runs` at once, or
+    /// as many as this process may. A quarter is left for reruns, which aren't packed.
+    pub fn ids_to_spare(&self, runs: u64) -> u64 {
+        let share = self.room.budget.processes / runs.max(self.room.parallelism.jobs as u64);
+        (share / 4 * 3).saturating_sub(appetite::OWN_PROCESSES)
+    }
+
     /// Returns how many runs may be under way now.
     pub fn crowd(&self) -> usize {
         self.room.slots.borrow().len().min(self.unpacked.max_crowd.load(Relaxed))

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Listing};
+use tidelock_protocol::Instant;
 use tidelock_runner::PackMode;
 
 pub use self::child::{CHILD_COMMAND, ChildProcess};
@@ -43,6 +44,8 @@ pub struct RunSpec {
     /// How many hosts of a packed run may have real processes.
     pub max_unpacked_hosts: u64,
     pub skips_checkers: bool,
+    /// A trial is cut short here.
+    pub until: Instant,
     pub out: PathBuf,
 }
 

@@ -127,6 +127,7 @@ impl Server {
             is_screen: keep != Keep::Trace && !is_cold && !self.has_counted_host,
             moments_since: is_hunted.then(|| spec.run.own_since(&spec.definition)),
             lists_checkers_inputs: self.allows_checkers && spec.skips_checkers,
+            until: spec.until,
             durability: Durability::Scratch,
             ..Options::default()
         };

@@ -4,6 +4,7 @@
 //! was read from the ledger, and not heard from a worker.
 
 mod drawn_names;
+pub(crate) mod first_run;
 mod guided;
 mod ordering;
 mod rollback;
@@ -251,7 +252,7 @@ impl Submitter {
     /// Places the order. A fleet can then finish without a submitter, unless a seed looks outside the bundle.
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.local_runner.require_confirmed_layers().await?;
-        self.begin(watcher).await?;
+        self.begin(watcher, false).await?;
         if let Some(outage) = self.outage.take() {
             self.withdraw(true).await;
             return Err(outage);
@@ -313,8 +314,8 @@ impl Submitter {
         Ok(Settled { survey, policy: self.policy, refusal: refusal.or(self.outage) })
     }
 
-    /// Reviews what the ledger has, and orders the rest.
-    async fn begin(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
+    /// Reviews what the ledger has, and orders the rest. It `stays` unless it is about to detach.
+    async fn begin(&mut self, watcher: &mut Watcher<'_>, stays: bool) -> Result<()> {
         let first =
             self.asked.iter().flat_map(Asked::runs).chain(self.outstanding.first().cloned()).next();
         let has_result = |history: Arc<History>| history.results().next().is_some();
@@ -327,7 +328,7 @@ impl Submitter {
             first.filter(|run| self.crew.is_fleet() && self.local_runner.sees_origin(run) && is_new)
         {
             self.give_terms_for(&first).await?;
-            self.run_here(&first, Need::Result).await?;
+            self.make_first_run(&first, stays).await?;
             // A sweep of one seed needs no worker.
             if self.asked_runs() == 1 {
                 self.run_here(&first, Need::Rerun).await?;
@@ -366,7 +367,7 @@ impl Submitter {
         more: &mut More<'_>,
     ) -> Result<()> {
         self.extend(more);
-        self.begin(watcher).await?;
+        self.begin(watcher, true).await?;
         let (mut check, mut receipt_due) = (self.inquire_now(), Instant::now());
         while !self.has_stopped() {
             if self.has_stale_order && !self.is_stopping {

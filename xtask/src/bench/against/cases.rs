@@ -14,6 +14,8 @@ pub struct Case {
     pub command: String,
     /// Given only to the newer build.
     pub new_option: Option<&'static str>,
+    /// Given only to the older build.
+    pub old_option: Option<&'static str>,
     pub figure: Figure,
     pub native: Option<&'static Server>,
 }
@@ -24,6 +26,8 @@ pub enum Figure {
     Wall,
     /// On one processor.
     Cpu,
+    /// On all processors.
+    CpuOfAll,
     /// On one processor: a run that stops at `until_s`, less one that stops at `from_s`.
     SteadyCpu {
         from_s: u64,
@@ -41,7 +45,7 @@ impl Figure {
     pub fn unit(self) -> &'static str {
         match self {
             Self::Wall => "s",
-            Self::Cpu => "core-s",
+            Self::Cpu | Self::CpuOfAll => "core-s",
             Self::SteadyCpu { .. } => "core-s a simulated second",
             Self::CpuOfHuntedSeed { .. } => "core-s a seed",
             Self::Memory => "MiB",
@@ -115,7 +119,16 @@ impl Server {
 impl Case {
     pub fn new(name: &str, scenario: &str, command: &str, figure: Figure) -> Self {
         let (name, scenario, command) = (name.into(), scenario.into(), command.into());
-        Self { name, scenario, before: Vec::new(), command, new_option: None, figure, native: None }
+        Self {
+            name,
+            scenario,
+            before: Vec::new(),
+            command,
+            new_option: None,
+            old_option: None,
+            figure,
+            native: None,
+        }
     }
 
     /// The command runs once before it is timed, so that its programs are patched already.
@@ -138,6 +151,7 @@ pub fn all() -> Vec<Case> {
     cases.extend(commands("small", &fixed(SMALL), 40));
     cases.extend(commands("large", &large, 2));
     cases.extend(main_job());
+    cases.extend(super::driftnets::all());
     cases.extend(super::hunts::all());
     cases.extend(super::translator::all());
     cases
@@ -200,7 +214,7 @@ fn commands(size: &str, scenario: &str, seeds: usize) -> Vec<Case> {
 }
 
 /// Driftnet without its bug, so that every seed must pass.
-fn fixed(scenario: &str) -> String {
+pub fn fixed(scenario: &str) -> String {
     edit(scenario, &[("--credit-delay-us", "--fix-stall --credit-delay-us")])
 }
 

@@ -1,6 +1,7 @@
 //! Times whole commands with this build and an older one, in turn, and servers natively too.
 
 mod cases;
+mod driftnets;
 mod hunts;
 mod stand;
 mod translator;

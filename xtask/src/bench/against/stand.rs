@@ -53,11 +53,12 @@ impl Stand {
     }
 
     pub fn measure(&self, case: &Case, build: Build) -> Result<f64> {
-        let option = case.new_option.filter(|_| build == Build::New).unwrap_or_default();
+        let option = if build == Build::New { case.new_option } else { case.old_option };
+        let option = option.unwrap_or_default();
         let command = || self.tidelock(build, &format!("{} {option}", case.command), case.figure);
         match case.figure {
             Figure::Wall => Ok(self.finish(&mut command()?)?.wall_s),
-            Figure::Cpu => Ok(self.finish(&mut command()?)?.cpu_s),
+            Figure::Cpu | Figure::CpuOfAll => Ok(self.finish(&mut command()?)?.cpu_s),
             Figure::SteadyCpu { from_s, until_s } => {
                 let cpu_s = |stop_s| -> Result<f64> {
                     let scenario = scenarios::stop_at(&case.scenario, Duration::from_secs(stop_s));
@@ -111,7 +112,9 @@ impl Stand {
         let (tidelock, folder) = (&self.builds[build as usize].0, self.folder(build));
         self.shell.remove_path(folder.join("out"))?;
         let mut command = match figure {
-            Figure::Wall | Figure::CpuOfHuntedSeed { .. } | Figure::Memory => Command::new("env"),
+            Figure::Wall | Figure::CpuOfAll | Figure::CpuOfHuntedSeed { .. } | Figure::Memory => {
+                Command::new("env")
+            }
             Figure::Cpu | Figure::SteadyCpu { .. } => on_one_core()?,
         };
         command.arg(tidelock).args(arguments.split_whitespace()).current_dir(folder);

@@ -17,6 +17,18 @@ pub struct Channels {
     /// Unless a socket has been written to since.
     last_read: Option<SocketId>,
     last_used: Option<SocketId>,
+    /// How many of the entries are set.
+    open: u32,
+    /// Whether any socket has been bound or has listened, and so may be written to by any host.
+    pub(super) has_served: bool,
+}
+
+impl Kernel {
+    /// How many IP sockets are open, unless any has ever been a server's. The engine bets by this on who will write
+    /// to the host.
+    pub fn client_sockets(&self) -> Option<u32> {
+        (!self.sockets.inet.has_served).then_some(self.sockets.inet.open)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -40,6 +52,8 @@ impl Channels {
 
     pub(super) fn set(&mut self, id: SocketId, channel: Option<Channel>) {
         self.entries.resize(self.entries.len().max(id.index() + 1), None);
+        self.open += u32::from(channel.is_some());
+        self.open -= u32::from(self.entries[id.index()].is_some());
         self.entries[id.index()] =
             channel.map(|channel| Entry { channel, objects: [0; _], forwards_to: None });
     }
@@ -65,7 +79,7 @@ impl Channels {
 #[inline]
 pub(super) fn note_use(kernel: &mut Kernel, inet: &Inet, socket: &Socket, direction: Events) {
     let file = kernel.scheduler.first_file().map_or(ptr::null(), |it| &raw const kernel.files[it]);
-    let Channels { entries, last_read, last_used } = &mut kernel.sockets.inet;
+    let Channels { entries, last_read, last_used, .. } = &mut kernel.sockets.inet;
     *last_used = Some(inet.id);
     if let Some(entry) = &mut entries[inet.id.index()] {
         entry.objects = [file.addr(), ptr::from_ref(socket).addr(), ptr::from_ref(inet).addr()];

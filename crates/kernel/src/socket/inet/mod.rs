@@ -184,6 +184,7 @@ impl Endpoint for Inet {
                     kernel.record_event(Event::TargetFound { fault: HostFault::Move });
                 }
                 bound?;
+                kernel.sockets.inet.has_served = true;
                 self.bind_to_scope(kernel, scope);
                 Ok(())
             }
@@ -191,6 +192,7 @@ impl Endpoint for Inet {
     }
 
     fn listen(&self, kernel: &mut Kernel, backlog: u32) -> Result<()> {
+        kernel.sockets.inet.has_served = true;
         Ok(kernel.network.stack.listen(self.id, backlog)?)
     }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use xshell::cmd;
+use xshell::{Shell, cmd};
 
 use super::lab::{Lab, on_one_core};
 use super::scenarios::{self, Steady};
@@ -13,10 +13,7 @@ const SPIN_S: u32 = 2;
 
 /// Returns the CPU time that a relay which counts its rounds adds to each simulated second of the full Driftnet.
 pub fn relays(lab: &mut Lab) -> Result<Vec<f64>> {
-    let (shell, out) = (&lab.shell, lab.folder());
-    cmd!(shell, "cc -O2 -o {out}/relay-c bench/counting_relay.c").quiet().run()?;
-    cmd!(shell, "go build -o {out}/relay-go bench/counting_relay.go").quiet().run()?;
-    shell.copy_file("bench/counting_relay.py", out)?;
+    build_relays(&lab.shell, lab.folder())?;
     let without_s = lab.steady_cost(&scenarios::driftnet(), 1)?.cpu_s;
     let mut values = Vec::new();
     for program in
@@ -29,6 +26,13 @@ pub fn relays(lab: &mut Lab) -> Result<Vec<f64>> {
         }
     }
     Ok(values)
+}
+
+/// Puts the counting relays in the folder `out`.
+pub fn build_relays(shell: &Shell, out: &Path) -> Result<()> {
+    cmd!(shell, "cc -O2 -o {out}/relay-c bench/counting_relay.c").quiet().run()?;
+    cmd!(shell, "go build -o {out}/relay-go bench/counting_relay.go").quiet().run()?;
+    Ok(shell.copy_file("bench/counting_relay.py", out)?)
 }
 
 /// The names sort after Driftnet's, and so change none of its addresses.

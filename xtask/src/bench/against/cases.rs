@@ -153,6 +153,7 @@ pub fn all() -> Vec<Case> {
     cases.extend(main_job());
     cases.extend(super::driftnets::all());
     cases.extend(super::hunts::all());
+    cases.extend(super::relays::all());
     cases.extend(super::translator::all());
     cases
 }

@@ -3,6 +3,7 @@
 mod cases;
 mod driftnets;
 mod hunts;
+mod relays;
 mod stand;
 mod translator;
 

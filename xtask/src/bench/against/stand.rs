@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use xshell::{Shell, cmd};
 
 use super::super::lab::on_one_core;
-use super::super::{memory, scenarios};
+use super::super::{memory, scenarios, spins};
 use super::cases::{CLIENTS, Case, Figure, Server, fill_in};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +34,7 @@ impl Stand {
             let out = folder.path();
             shell.copy_file("bench/regions.gml", out)?;
             cmd!(shell, "bench/servers/build {out}").quiet().run()?;
+            spins::build_relays(shell, out)?;
             Ok((absolute(tidelock)?, folder))
         };
         Ok(Self { shell: shell.clone(), builds: [prepare(old)?, prepare(new)?] })

@@ -39,11 +39,11 @@ impl Bets {
             && !options.strict_lockstep
             && (hosts >= MANY_HOSTS || options.is_disturbed);
         let most = if options.is_disturbed { hosts } else { hosts / HOSTS_PER_REGION };
-        let regions = (may_bet && options.workers == 1)
+        let regions = (may_bet && options.workers == 1 && std::env::var_os("NOREG").is_none())
             .then(|| Regions::of_world(world, latencies, most.min(MAX_REGIONS)))
             .flatten();
         let has_peers =
-            may_bet && options.bets_on_peers && (options.is_disturbed || is_calm(world));
+            may_bet && options.bets_on_peers && std::env::var_os("NOPEER").is_none() && (options.is_disturbed || is_calm(world));
         (Self { has_regions: regions.is_some(), has_peers, is_unwise: false.into() }, regions)
     }
 

@@ -209,7 +209,7 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
     let min_hosts = if is_shared_out { MIN_HOSTS_PER_WORKER * options.workers } else { 0 };
     let min_hosts = min_hosts.max(world.host_count() / MAX_RARITY);
     kinds.retain(|kind, hosts| hosts.len() >= min_hosts && !limits.unpackable.contains(kind));
-    spare_busiest(&mut kinds, world.host_count(), limits.spared_hosts);
+    spare_busiest(&mut kinds, world.host_count(), std::env::var("SPARE").map_or(limits.spared_hosts, |it| it.parse().unwrap()));
 
     let usual = (machine::max_mappings() / MAPPINGS_PER_PROCESS) as usize;
     let max_processes = limits.max_processes.unwrap_or(usual).min(Home::COUNT);

@@ -66,7 +66,7 @@ impl Stash {
         // A disturbed run is a test, of both places.
         let max_held_bytes = if options.is_disturbed { 4 * PIECE_BYTES as u64 } else { share / 2 };
         Ok(Self {
-            holds: (options.memory_budget_bytes.is_none() && is_memory_plentiful()).into(),
+            holds: (options.memory_budget_bytes.is_none() && std::env::var_os("NOHOLD").is_none() && is_memory_plentiful()).into(),
             held_bytes: 0.into(),
             max_held_bytes,
             reserve_bytes: free_bytes(&file) / 2,

@@ -52,7 +52,7 @@ impl Regions {
             let ((source, out), (destination, into)) = (nodes[from], nodes[to]);
             world.route_latency(source, destination) - out.uplink - into.downlink
         };
-        let mut radius = RADIUS;
+        let mut radius = std::env::var("RADIUS").map_or(RADIUS, |it| Span::from_millis(it.parse().unwrap()));
         let groups = loop {
             match group(nodes.len(), most.max(1), |from, to| distance(from, to) <= radius) {
                 Some(groups) => break groups,

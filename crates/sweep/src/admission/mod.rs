@@ -106,7 +106,7 @@ impl Admission {
         let (room, run) = (&self.room, self.unpacked.per_run());
         let by_ids = (room.budget.processes / run.processes) as usize;
         let by_the_rest = room.capacity(Usage { processes: 1, ..run }).min(self.jobs_left());
-        by_ids < by_the_rest && by_ids * MAX_THRIFTY_WORKERS < room.cores()
+        by_ids < by_the_rest && by_ids * std::env::var("THRIFTY").map_or(MAX_THRIFTY_WORKERS, |it| it.parse().unwrap()) < room.cores()
     }
 
     /// Whether the ids for so many `runs` were amply free at the start, and aren't now. Other workers on this

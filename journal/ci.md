@@ -49,6 +49,10 @@ The dearest are the Java and Tor examples, five tests of `forks` that hash 0.5 t
 
 ## Traps
 
+**A test's checker may be run twice.** A checker is repeated when another program has walked through its copies, as a `du` of the temporary folder does.
+One test's checker closed its own gate again when it ended, so its repeat waited for ever, and CI failed once. Forty runs passed with no walker, and one `find` at
+the right moment gave the same log, line for line. So a hook must do the same when it is run again.
+
 `cargo xtask` is started by Cargo, and so has `CARGO_PKG_NAME` and the like in its environment. Some build scripts
 watch those, so a build with them and a build without make each other stale. `tidelock_workspace::cargo` takes them out for all.
 

@@ -212,12 +212,15 @@ fn a_hunt_that_ends_leaves_the_jobs_of_a_detached_sweep() {
     let rig = Rig::start();
     let bench = &rig.fleet.bench;
     bench.write("gate", "");
+    bench.write("later-gate", "");
     end(rig.sweep("500 --chaos")).expect(0);
     // The hunt's first seed fails for the second time once the sweep has been ordered, and the sweep's new seeds are held.
+    // An open gate stays open, since a checker is run again if another program has walked through its copies.
+    let hold_later = HOLD.replace("gate", "later-gate");
     let hook = format!(
         "case $TIDELOCK_SEED in
-            1) mkdir $BENCH/.tidelock-once || {{ {HOLD}; touch $BENCH/gate; }}; false;;
-            50[1-5]) {HOLD};;
+            1) mkdir $BENCH/.tidelock-once || {HOLD}; false;;
+            50[1-5]) {hold_later};;
         esac"
     );
     let _worker = rig.worker("one", &hook);
@@ -226,7 +229,7 @@ fn a_hunt_that_ends_leaves_the_jobs_of_a_detached_sweep() {
     end(rig.sweep("501..505 --chaos --detach")).expect(0);
     fs::remove_file(bench.path("gate")).unwrap();
     end(hunt).expect(1);
-    fs::remove_file(bench.path("gate")).unwrap();
+    fs::remove_file(bench.path("later-gate")).unwrap();
     let is_done =
         || by_seed(&rig.fleet.as_reader("results store --json")).range(500..).count() == 6;
     eventually("the sweep's last result", is_done);

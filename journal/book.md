@@ -28,3 +28,12 @@ images, the test only checks that each command and option exists.
 - In a browser, the report of a chaotic run of 3,900 hosts showed faults for two seconds and none for the next eighteen. It kept only the first 4,000. It now
   samples the later ones, and says so.
 - The tutorial failed in incremental builds, where gdb finds the relay's variable optimized out. That example is now never built incrementally.
+
+## Halving the reference
+
+The reference had grown to 44,000 words in 19 pages. Each fix had added its condition to a sentence, and the rules of a verdict stood in four pages. They now stand in
+one, as five questions, with a table of examples for each hard rule. Where we behave as Linux does, the pages say so once. Thresholds that no user can act on are left to the
+constants that hold them, and to their comments.
+
+Running the examples of that page against the binary corrected one of them. In a shell, `echo 'panic: x' 2> /dev/null >&2` writes to descriptor 1, so it is not heard, though a
+program's own descriptor 2 is. Reading found two stale lines: that no certificate can be revoked, and that a virtual environment needs `keep_times`.

@@ -8,7 +8,7 @@ Two of them contradicted each other: `sys.exit('fatal error')` was to fail under
 
 ## The decision
 
-A run passes only if the scenario says that all that happened in it may happen. [The manual](../docs/checks.md#crashes) has the rules. Each failure prints the entry that would allow it, so a false blame costs
+A run passes only if the scenario says that all that happened in it may happen. [The manual](../docs/verdicts.md#allow) has the rules. Each failure prints the entry that would allow it, so a false blame costs
 one pasted line, and a false pass needs the user's word. The code that prints an entry is beside the code that matches one (`scenario/src/allowances.rs`).
 
 | question | options | chosen, and why |

@@ -25,7 +25,7 @@ The later fixes were measured in the same way, at `048b880`. This machine was no
 | the sweep: wall time | 1.83 s (1.49 to 1.86) | 1.76 s (1.66 to 2.40) | 0.96 |
 | the binary | 44 MiB | 44 MiB | 0.99 |
 
-The packets are as above. The ranges of the unpacked run overlap, so its ratio shows nothing. A packed run now [runs each host again](../docs/packing.md), and takes more CPU than an unpacked one.
+The packets are as above. The ranges of the unpacked run overlap, so its ratio shows nothing. A packed run now [runs each host again](../docs/performance.md#packing), and takes more CPU than an unpacked one.
 The binary had outgrown its limit of 48 MiB, and two crates now have fewer units of code generation.
 
 And again at `49ea4ce`, with the CPU time of the whole idle machine:

@@ -40,3 +40,12 @@ is near the real ones; at 2 GHz they were four times too slow as well.
 
 A slice was 20 µs, so the new speed would have cut threads a quarter as often for the same work, and found races more rarely. Slices are therefore capped at the
 40,000 units that they had.
+
+## Why the count is an estimate
+
+Work is charged where a call, a return, or a backward or indirect branch lands. The charge covers the code from there up to the next jump, even if a
+forward branch leaves that code early, and the code that a forward branch leads to is free. A repeated string instruction costs 32 units and one for every
+8 bytes, and a comparison of fewer than 65,536 elements is charged for all of them. An instruction that we work out ourselves, such as `fsin`, costs 128.
+
+A thread runs for a slice of 20 to 320 µs, or of 40,000 to 640,000 units if that is shorter. While another thread could run, half of the slices have a random
+length from one instruction up. Each syscall starts a new slice, so the code just after one is preempted most often.

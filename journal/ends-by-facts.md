@@ -12,7 +12,7 @@ It had to answer pass or fail for programs that differ only in intent: a status 
 | more special cases | each of the last fixes had opened a bug of the other kind |
 | compare with a run that has no fault | 93 of the 115 wrong runs of our tests have no fault, so they are their own baseline and would pass |
 | ask about every failure | asks in 39 of 80 runs of real servers. It is `strict_children` |
-| **a third answer, by [one rule](../docs/checks.md#descendants)** | in a model, none of the 115 passed, and none of the 80 was asked about |
+| **a third answer, by [one rule](../docs/verdicts.md#descendants)** | in a model, none of the 115 passed, and none of the 80 was asked about |
 
 Those figures are from a model in Python that judged real traces. The build's own are [below](#what-the-build-gave).
 

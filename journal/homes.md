@@ -20,3 +20,16 @@ A prototype of parking lost up to a fifth of its sharing to homes. What this rul
 
 **What still shows in the past.** A late process's account is in `/etc/passwd` from the start, and so are the files that it names. A job that only computes is counted if a later process on its host could signal it;
 without that rule, a job that runs until it is killed would never let the clock move.
+
+## The layout
+
+| address | |
+|---|---|
+| as linked | a program that isn't position-independent, then its heap |
+| `0x555555554000` up | one that is, then its heap |
+| `0x6f0000000000` to `0x6f8000000000` | the shim |
+| `0x7ffff7fff000` down | the dynamic linker, the vDSO, and all else that has no address of its own |
+| `0x7ffffffff000` down | the main stack |
+
+A home is that layout, shifted down by a multiple of some 38 GiB. It has room for 3.8 GiB of mappings and 2.6 GiB of program and `brk` heap, and 34 GiB of unmapped
+addresses part it from the next. So `buffer[length - 1]` with a length of 0, or a huge stack frame, crashes in a pack as it does in a real process.

@@ -71,7 +71,7 @@ CoDel decides when a packet leaves the queue, and we fix a packet's times when i
 time of leaving is known on joining, so the RFC's state machine can simply run ahead. Only its test for a nearly empty queue needs the future,
 and looks ahead of the packet instead. Under a flood of twice the link's rate, every drop is within a packet's time of the control law.
 
-[The comparison with Linux](../docs/network.md#beside-linux-and-shadow) agrees within 0.1 to 0.2 Mbit/s and 4 ms for one flow behind a queue of a round trip or
+[The comparison with Linux](../docs/performance.md#tcp-beside-linux-and-shadow) agrees within 0.1 to 0.2 Mbit/s and 4 ms for one flow behind a queue of a round trip or
 more, and behind 20 packets we first seemed to get a fifth more, which [didn't repeat](bugs/short-queue-too-fast.md). A second run on a busy machine moved Linux's figures by up to 0.8 Mbit/s. The kernel had
 neither `netem` nor `codel`, so a program between two TUN devices supplies the delay.
 

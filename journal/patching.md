@@ -87,3 +87,8 @@ A site with no room for a jump still traps, as one in glibc's `powl` does. So do
 A fence's trampoline saves `rax` in a word that all threads share, and no other thread can get in between. A native thread is switched out only where it enters the kernel, or in a cycle with no fence.
 The one thread that is interrupted when its host comes to be counted may be anywhere, but its process loses all detours before any thread runs again. Code that has been writable lost them then.
 `a_thread_that_is_preempted_in_a_fence_keeps_its_registers` holds that last step.
+
+## Encodings that vendors take differently
+
+No compiler writes a branch with an operand-size prefix, a `loope` or `loopne` with a repeat prefix, or `lock verw`. The model is Intel's on every machine: the
+prefix is ignored, and `lock verw` raises SIGILL.

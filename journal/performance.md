@@ -123,7 +123,7 @@ The builds took turns for three rounds, so that they met the same noise. The med
 ### Large runs and sweeps
 
 `bench/costs.py` measured these at `4675285`. The first column is the median for `5da14ae`. The others are shares of it, one for each round.
-Times are for a simulated second, and CPU is on one worker. That was before packed runs were [confirmed](../docs/packing.md#what-keeps-neighbours-apart), which
+Times are for a simulated second, and CPU is on one worker. That was before packed runs were [confirmed](../docs/performance.md#packing), which
 [takes 1.4 to 2 times the CPU](bugs/pack-far-pointer.md) of the packed figures here. So today `--pack` misses its targets for time.
 
 | | `5da14ae` | with `--pack` | target | without | target |

@@ -5,7 +5,7 @@
 **Cause.** In the case that was followed, a spoilt `vmsplice` lent an untouched page of a private mapping, and the guest then truncated its file. The page changed, and [that stops the run](lent-page-untouched.md), since it can't be told from a first store.
 The fuzzer escapes all other gaps by `absent`, which can't cover this one.
 
-The orphans had got their signals from spoilt calls, such as `kill(0, SIGKILL)`, or from their own guest's timers, and [a daemon that dies so fails a run](../../docs/processes.md#services).
+The orphans had got their signals from spoilt calls, such as `kill(0, SIGKILL)`, or from their own guest's timers, and [a daemon that dies so fails a run](../../docs/time.md#services).
 
 **Undone.** For a while such a stop was excused, and its cases went to new runs, and an orphan could die of any signal. Both made the fuzzers demand less.
 

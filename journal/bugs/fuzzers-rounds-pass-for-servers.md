@@ -4,7 +4,7 @@
 
 **Found by** an independent test of files and processors.
 
-**Cause.** [Any descendant that has listened may be the server](../../docs/checks.md#descendants), unless `ready` names a port. That rule and the fuzzers' shorter list of allowed signals were made at the same time, and each passed alone.
+**Cause.** [Any descendant that has listened may be the server](../../docs/verdicts.md#descendants), unless `ready` names a port. That rule and the fuzzers' shorter list of allowed signals were made at the same time, and each passed alone.
 
 **Fix.** The product is right, so the scenarios now say who the server is. The fuzzer listens on the port of `ready`, and closes it before the first round. Seeds, numbers of calls and `allow` are as they were.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The failure is now marked as one that could not be decided. It can't pass, since a defect can write the same bytes.
 
-**Test.** `readings::a_traceback_that_may_be_harmless_is_undecided`. [The manual](../../docs/reports.md#threads) promises no more than undecided for it.
+**Test.** `readings::a_traceback_that_may_be_harmless_is_undecided`. [The manual](../../docs/verdicts.md#reports) promises no more than undecided for it.
 
 **Cost.** A true defect of that shape is undecided too, and has another signature.
 

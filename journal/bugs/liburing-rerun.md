@@ -9,9 +9,9 @@ The reads all ended, with Linux's results, but [slowly](ring-reads-quadratic.md)
 
 Of 282 of GLib 2.74's installed tests, ten didn't end within 20 s. `rec-mutex` and `sequence` are slow on Linux too, and pass given time.
 `threadtests` and `signals-refcount1` pass with `execution: counted`. Like the latter, the other six `*-refcount*` tests compute for a fixed time
-([spins](../../docs/spins.md)); they were not run counted. The other outside tests that once ran out of time were never named.
+([spins](../../docs/time.md#spinning)); they were not run counted. The other outside tests that once ran out of time were never named.
 
-**Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory-and-events) states how an eventfd counts.
+**Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory) states how an eventfd counts.
 
 [CI now runs liburing's tests](outside-tests-in-ci.md).
 

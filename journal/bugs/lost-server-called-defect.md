@@ -1,7 +1,7 @@
 # A client that lost its server was taken to have a defect
 
 **How it showed.** A shell loop ran a Go client until it succeeded, and chaos killed the server. In 11 of 30 seeds the run could not be decided, for `panic: Get "http://server:8080/": EOF`.
-So it was with a failed look-up in Go, and with Node.js's `TypeError: terminated`. Before [descendants' reports counted](../../docs/checks.md#crashes), all those runs passed.
+So it was with a failed look-up in Go, and with Node.js's `TypeError: terminated`. Before [descendants' reports counted](../../docs/verdicts.md#allow), all those runs passed.
 
 **Cause.** A panic that only passes on an error of the system is no defect, but the list of such errors lacked several of the commonest.
 

@@ -14,7 +14,7 @@
 | Node.js parsing its own library | 6.5 s | not finished after 77 s |
 | the Java example | 22 s | not finished after 120 s, with its server 3 ms into the run |
 
-Nor are fences counted then, without which [a JVM's spins](../../docs/spins.md#loops-that-change-nothing) don't end. So it can't be the default, and whoever would choose it is better served by counted execution, which patches nothing either.
+Nor are fences counted then, without which [a JVM's spins](../../docs/time.md#spinning) don't end. So it can't be the default, and whoever would choose it is better served by counted execution, which patches nothing either.
 
 **Why there is no warning.** A load from a page that can run raises no event. The file doesn't tell either: `lea code(%rip), %rdi; call f` is a self-test if `f` is `memcmp`, and a callback if it is `atexit`. What a program sees is the same on every machine. [Overwriting patched code](overwritten-call-stays.md) works.
 

@@ -9,7 +9,7 @@
 At first only lines that looked odd were in doubt, and 6 of 128 harmless runs still failed for sure. To doubt only the passages that can't be read thread by thread left 12: a shared buffer can give one thread a whole traceback with another's line in it.
 So each thread's end and each link is in doubt within a second of a passage of its service that several threads wrote. That covers a relay's copy too, and leaves none.
 
-**Test.** `doubtful_threads::a_harmless_exception_whose_thread_cannot_be_told_is_at_most_undecided`, `readings::a_traceback_that_may_be_harmless_is_undecided` and `reports::links_that_a_relay_has_mixed_pass_or_are_undecided`. [The manual](../../docs/reports.md#threads) promises no more than undecided for it.
+**Test.** `doubtful_threads::a_harmless_exception_whose_thread_cannot_be_told_is_at_most_undecided`, `readings::a_traceback_that_may_be_harmless_is_undecided` and `reports::links_that_a_relay_has_mixed_pass_or_are_undecided`. [The manual](../../docs/verdicts.md#reports) promises no more than undecided for it.
 
 **Cost.** A true defect of that shape is undecided too, and has another signature.
 

@@ -12,7 +12,7 @@
 | the C library | 341 | 59 | 19 | 303 |
 | `libjvm` | 3,410 | 551 | 172 | 2,600 |
 
-So nearly all code would be translated, with a fault after each syscall. [Counted execution](../../docs/counted.md) translates all of it with no such fault, and misses none.
+So nearly all code would be translated, with a fault after each syscall. [Counted execution](../../docs/time.md#counted-execution) translates all of it with no such fault, and misses none.
 
 **Script.** `tests/limits/short-instruction-in-operand`.
 

@@ -1,4 +1,4 @@
-//! Judges small programs by the contract of docs/checks.md. Whenever one fails, the entries of `allow` that
+//! Judges small programs by the contract of docs/verdicts.md. Whenever one fails, the entries of `allow` that
 //! Tidelock prints are pasted into its scenario, and then the very same run must pass.
 
 use std::fmt::Debug;

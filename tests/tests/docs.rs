@@ -168,12 +168,12 @@ fn one_host_replays_alone_and_under_gdb() {
 
 #[test]
 fn a_run_that_began_at_a_snapshot_replays_from_nothing() {
-    follow_in_an_empty_folder(&section("docs/snapshots.md", "By hand"));
+    follow_in_an_empty_folder(&section("docs/performance.md", "Snapshots"));
 }
 
 #[test]
 fn a_packed_run_replays_unpacked() {
-    follow_in_an_empty_folder(&page("docs/packing.md"));
+    follow_in_an_empty_folder(&section("docs/performance.md", "Packing"));
 }
 
 /// Most pages' commands need files or servers that only the reader has. Their words must exist.

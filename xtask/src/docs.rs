@@ -84,23 +84,24 @@ pub static SIGNATURES: &[(u16, &str, &[Kind])] = &[
 
 /// The page as it is up to its comment, and then the table.
 fn reports() -> Result<String> {
-    let written = fs::read_to_string(root().join(REPORTS))?;
-    let (prose, _) = written.split_once("-->\n").context("the page has lost its comment")?;
-    let mut page = format!(
-        "{prose}-->
+    let mut page = String::from(
+        "# The table of reports
 
-A line is a report if a match of one of these patterns begins in it.
+<!-- Written by `cargo xtask docs` from crates/scenario/src/reports.rs. -->
+
+A line is a [report](verdicts.md#reports) if a match of one of these patterns begins in it. Colours are ignored, and a
+carriage return, `\\n` and `#012` count as line breaks.
 
 | report | of | pattern | unless |
 |---|---|---|---|
-"
+",
     );
     for kind in reports::REPORTS {
         let unless = match kind.reading {
             Reading::UnlessChained => "it is an earlier link of a chain of exceptions",
             Reading::Ending | Reading::Exit => "its exception is an error of the system",
             Reading::Outermost => {
-                "its exception is an error of the system, or [the thread goes on](#threads)"
+                "its exception is an error of the system, or [the thread goes on](verdicts.md#reports)"
             }
             Reading::Doubtful => "(it is always undecided)",
             Reading::Alone | Reading::WithMessage | Reading::Heading => "",

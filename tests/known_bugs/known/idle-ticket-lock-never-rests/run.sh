@@ -1,6 +1,6 @@
 #!/bin/bash
 # What goes wrong: two idle threads look for a job under a ticket lock, and a simulated hour takes real hours.
-# The promise: spins.md: a program that spins doesn't stop the clock.
+# The promise: time.md: a program that spins doesn't stop the clock.
 # The cause: the tickets keep rising, so no state comes back, and nothing proves that the threads are idle.
 # A fix: none is known. Such threads do what a job does that counts its rounds.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"

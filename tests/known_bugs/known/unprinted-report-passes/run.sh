@@ -1,7 +1,7 @@
 #!/bin/bash
 # What goes wrong: a server catches an AssertionError, logs its traceback and goes on. Written to a text file, that fails the run.
 #   It passes if the log is mapped, compressed or sent over TCP, or if the file has more binary bytes than a short header.
-# The promise: reports.md, whose limits admit each of these.
+# The promise: verdicts.md, whose section on reports admits each of these.
 # The cause: kernel/src/filesystem/texts.rs hears only calls that write to a file for which `is_binary` is false.
 # A fix: none is whole, since a report can be encrypted. Searching binary files and mappings blames databases for their rows.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # What goes wrong: a relay works between its polls, and counts its rounds. Its client has long ended when the run stops with an error.
-# The promise: spins.md: a program that spins needs no setting.
+# The promise: time.md: a program that spins needs no setting.
 # The cause: kernel/src/run/unfinished.rs: `stop_after` waits for a computation unless its whole state comes back.
 # A fix: none is known. A job that polls between its parts does the same until it fails.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"

@@ -4,7 +4,7 @@
 
 **Cause.** Each call of the garbage collector reset the watchdog.
 
-**Fix.** Each host has a debt of real CPU time, which its virtual time pays off (`shim/src/budget.rs`). It earns a warning, and then ends the attempt with exit status 4 and advice. A host that moves new data gets more: see [spins.md](../../docs/time.md#loops-that-never-end).
+**Fix.** Each host has a debt of real CPU time, which its virtual time pays off (`shim/src/budget.rs`). It earns a warning, and then ends the attempt with exit status 4 and advice. A host that moves new data gets more: see [the manual](../../docs/time.md#loops-that-never-end).
 
 **Test.** `a_loop_that_holds_the_clock_back_is_given_up_on_whatever_calls_it_makes` in `spins.rs`.
 

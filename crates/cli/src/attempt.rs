@@ -33,8 +33,8 @@ pub struct RunOptions {
     #[command(flatten)]
     packing: PackOptions,
     // Captures show whole packets, and a host's first replay alone needs no rerun of all hosts. Off
-    // because the trace then holds all the traffic. Turn it on to read packets' contents. Gain not
-    // measured. journal/debugging.md has that rerun's cost: 212 core-seconds for the full Driftnet.
+    // because the trace then holds all the traffic. Turn it on to read packets' contents.
+    // journal/debugging.md has that rerun's cost: 212 core-seconds for the full Driftnet.
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
     pub payloads: bool,
@@ -44,8 +44,8 @@ pub struct RunOptions {
     /// Advance all hosts together, in windows of the smallest latency
     #[arg(long)]
     strict_lockstep: bool,
-    // A check of the patcher; its gain was not measured. Off because a trap costs 2.5 µs, and a
-    // native call 0.22. Turn it on if you suspect a patched call. See journal/interception.md.
+    // A check of the patcher. Off because a trap costs 2.5 µs, and a native call 0.22. Turn it on
+    // if you suspect a patched call. See journal/interception.md.
     /// Patch no call site, so that every syscall traps
     #[arg(long)]
     no_fast_path: bool,
@@ -56,13 +56,12 @@ pub struct RunOptions {
     #[arg(long)]
     disturb: bool,
     // Shows here what such a machine would do. Off because the trap catches a `cpuid` that was not
-    // patched. Turn it on to test the patcher. Gain not measured. journal/patching.md has the
-    // background.
+    // patched. Turn it on to test the patcher. journal/patching.md has the background.
     /// Act as on a processor that can't trap `cpuid`
     #[arg(long)]
     no_cpuid_faulting: bool,
     // Tells what to speed up. Off because it sets a timer to take samples. Turn it on when a run is
-    // slow. Gain not measured. See journal/performance.md and journal/staying-warm.md.
+    // slow. See journal/performance.md and journal/staying-warm.md.
     /// Show where the wall time went, and which hosts took it
     #[arg(long)]
     profile: bool,

@@ -8,8 +8,7 @@ use crate::error::{Error, Exit, Result};
 #[derive(Clone, Copy, clap::Args)]
 pub struct Checkers {
     // Gives a verdict to a run that would be `unchecked`. Off because a stranger's checker can do
-    // whatever you can. Turn it on if you trust its author. Gain not measured. See
-    // journal/verdicts.md.
+    // whatever you can. Turn it on if you trust its author. See journal/verdicts.md.
     /// Run the stored scenario's checkers on this machine, outside the simulation, with your rights
     #[arg(long)]
     pub allow_checkers: bool,

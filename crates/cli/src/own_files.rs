@@ -18,7 +18,7 @@ const MAX_LISTED: usize = 50;
 pub struct OwnFiles {
     // Lets you bundle, shrink or keep a replay of a run from elsewhere that needs your files. Off
     // because a stranger's run could list a private one. Turn it on once you have read the list.
-    // Gain not measured. See journal/bugs/known-hash-read.md.
+    // See journal/bugs/known-hash-read.md.
     /// Let a run that you didn't make here take the files of yours that it lists
     #[arg(long)]
     pub allow_files: bool,

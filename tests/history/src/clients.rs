@@ -35,7 +35,6 @@ pub struct Plan {
     pub fleet: Option<PathBuf>,
     // Checks a sweep that screens, as the one of 6,000 seeds in journal/hunt.md did. Off because
     // passing seeds then have no trace to check. Turn it on if the store can't take every trace.
-    // Gain not measured.
     /// Sweep with --keep-failing-only
     #[arg(long)]
     pub screens: bool,
@@ -60,7 +59,7 @@ pub struct Plan {
     #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     give_up_s: u64,
     // Shortens the last round. Off because it checks less. Turn it on for a sweep that is too large
-    // to run again. Gain not measured. journal/history-check-results.md lists the checks.
+    // to run again. journal/history-check-results.md lists the checks.
     /// Fetch and run only this many seeds in the last round, besides those that failed, and don't
     /// verify the whole store
     #[arg(long, value_name = "N")]

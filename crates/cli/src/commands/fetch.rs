@@ -29,8 +29,6 @@ pub struct Fetch {
     /// Which of a seed's runs: a hunt's branches share a seed. The first few characters are enough
     #[arg(long)]
     digest: Option<String>,
-    // Off because it copies every file that the run read, secrets included. Turn it on to replay
-    // elsewhere. Gain not measured; no journal entry.
     /// Also make a bundle, which replays on a machine that lacks the programs
     #[arg(long, value_name = "FILE")]
     bundle: Option<PathBuf>,

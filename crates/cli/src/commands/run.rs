@@ -38,9 +38,6 @@ pub struct Run {
     /// Have chaos, as if the scenario said `chaos: true`
     #[arg(long)]
     chaos: bool,
-    // Makes a hunt's branch again with no store. Off because a seed alone names a run. Turn it on
-    // to try another future from some moment. Its own gain was not measured; journal/search.md has
-    // that of a hunt's branches.
     /// Run as without this until TIME, and then draw chaos from SEED, or have none with `calm`.
     /// It can be given several times
     #[arg(long = "branch", value_name = "TIME:SEED")]
@@ -55,12 +52,10 @@ pub struct Run {
     #[arg(long, conflicts_with = "payloads")]
     digest_only: bool,
     // Shows progress at once. Off because each write then costs an exchange with the worker. Turn
-    // it on while writing a scenario. Gain not measured. See journal/compose.md.
+    // it on while writing a scenario. See journal/compose.md.
     /// Show the hosts' output as it is written. Each host's is in order, and has its virtual time
     #[arg(long, short)]
     follow: bool,
-    // Off because it writes a file that only `perf` needs. Turn it on if `--profile` shows that the
-    // programs take the time. Gain not measured; no journal entry.
     /// Keep guests' code in this new file, so that `perf report` can name their functions
     #[arg(long, value_name = "FILE")]
     perf_symbols: Option<PathBuf>,

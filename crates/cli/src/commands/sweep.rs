@@ -45,8 +45,6 @@ pub struct Sweep {
     /// Have chaos, as if the scenario said `chaos: true`
     #[arg(long, requires = "scenario")]
     chaos: bool,
-    // Saves the seeds after a failure. Off because a sweep is to give every seed a result. Turn it
-    // on if one failure is enough, as in CI. Gain not measured, and no journal entry is about it.
     /// Stop as soon as a seed fails, in a way that is not --known
     #[arg(long)]
     stop_at_first_failure: bool,
@@ -57,14 +55,12 @@ pub struct Sweep {
     #[arg(long)]
     keep_failing_only: bool,
     // Gives those seeds another chance of a result. Off because such a seed may kill more workers.
-    // Turn it on once the cause is mended. Gain not measured. See
-    // journal/bugs/healthy-set-aside.md.
+    // Turn it on once the cause is mended. See journal/bugs/healthy-set-aside.md.
     /// Try again the seeds that were set aside
     #[arg(long)]
     retry: bool,
     // Repairs the whole store, beyond `--seeds`. Off because it reads all that is stored. Turn it
-    // on after `tidelock verify` has found damage. Gain not measured. See
-    // journal/bugs/branch-not-repaired.md.
+    // on after `tidelock verify` has found damage. See journal/bugs/branch-not-repaired.md.
     /// First read all that is stored, repair damaged inputs, and make again every run whose trace is damaged
     #[arg(long)]
     verify: bool,
@@ -72,8 +68,7 @@ pub struct Sweep {
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
     // Frees this machine while the workers go on. Off because the exit status then says nothing of
-    // the seeds. Turn it on for a long sweep that you will attach to later. Gain not measured. See
-    // journal/jobs.md.
+    // the seeds. Turn it on for a long sweep that you will attach to later. See journal/jobs.md.
     /// Order the seeds from the fleet, and leave
     #[arg(long, requires = "fleet", conflicts_with_all = ["stop_at_first_failure", "junit", "known", "end_with_submitter"])]
     detach: bool,

@@ -46,8 +46,7 @@ enum View {
         #[command(flatten)]
         calls: Calls,
         // Shows what the trace has no room for. Off because it runs the host's programs again. Turn
-        // it on when a call's numbers don't say enough. Gain not measured. See
-        // journal/trace-format.md.
+        // it on when a call's numbers don't say enough. See journal/trace-format.md.
         /// Show addresses, structures and data in place of pointers, by running the one --host's programs again
         #[arg(long, requires = "hosts")]
         replay: bool,

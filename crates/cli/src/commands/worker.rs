@@ -32,9 +32,9 @@ pub struct Worker {
     /// has this hash. A submitter that no worker serves prints it
     #[arg(long, value_name = "HASH")]
     allow_build: Vec<Hash>,
-    // Lets users change their version without touching the workers. Off because a submitter's binary
-    // can do whatever this worker's user can. Turn it on if you would give them all a login here.
-    // Gain not measured. See journal/jobs.md.
+    // Lets users change their version without touching the workers. Off because a submitter's
+    // binary can do whatever this worker's user can. Turn it on if you would give them all a login
+    // here. See journal/jobs.md.
     /// Run whatever binary a submitter calls its Tidelock, with your rights
     #[arg(long)]
     allow_any_build: bool,
@@ -48,8 +48,8 @@ pub struct Worker {
     /// A folder for programs, and for runs until they are stored [default: ~/.cache/tidelock]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
-    // Lets you watch a fleet. Off because it opens a port. Turn it on if you run Prometheus. Gain
-    // not measured. See journal/bugs/metrics-port-stalls.md.
+    // Lets you watch a fleet. Off because it opens a port. Turn it on if you run Prometheus. See
+    // journal/bugs/metrics-port-stalls.md.
     /// Serve Prometheus metrics here
     #[arg(long, value_name = "ADDRESS:PORT")]
     metrics: Option<SocketAddr>,

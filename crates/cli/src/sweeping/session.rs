@@ -45,14 +45,12 @@ pub struct SessionOptions {
     /// the first failure are among them
     #[arg(long, value_name = "PERCENT", default_value_t = 1.0, value_parser = percent)]
     pub rerun_percent: f64,
-    // As `run --payloads`. Off because the store then holds all the traffic of every seed. Turn it
-    // on to read packets' contents. Gain not measured; no journal entry.
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
     payloads: bool,
     // Lets a repair or a hunt go on that needs files which only others' seeds have read. Off
     // because a store's writer could have your files uploaded. Turn it on if you trust all who can
-    // write there. Gain not measured. See journal/bugs/layer-names-seed.md.
+    // write there. See journal/bugs/layer-names-seed.md.
     /// Show your files even to runs that only the store asks for, and upload what they read
     #[arg(long, requires = "scenario")]
     allow_files: bool,

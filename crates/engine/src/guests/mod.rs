@@ -27,7 +27,7 @@ use crate::shared_memory::SharedMemory;
 use crate::{Build, Error, cannot};
 
 // Off because the built-in shim is sure to match the engine. Set it for `perf`; `cargo xtask pgo`
-// sets it itself. Gain not measured. See journal/guided-shim.md.
+// sets it itself. See journal/guided-shim.md.
 /// Names another build of the same sources to run in its place, such as one with counters or symbols.
 const OTHER_SHIM: &str = "TIDELOCK_SHIM";
 

@@ -129,8 +129,7 @@ fn is_linked_for_x86_64(path: &Path) -> bool {
 #[test]
 fn no_revealing_instruction_is_missed_and_nothing_else_is_changed() {
     // `ALL_FILES` checks all of /usr. Off because the result then depends on what is installed. Set
-    // it after a change to the patcher. Gain not measured. See
-    // journal/bugs/tests-without-limits.md.
+    // it after a change to the patcher. See journal/bugs/tests-without-limits.md.
     let takes_all = env::var_os("ALL_FILES").is_some();
     let entries: Vec<_> = if takes_all {
         WalkDir::new("/usr").sort_by_file_name().into_iter().flatten().collect()

@@ -45,13 +45,10 @@ pub struct Chaos {
     /// By default from when the hosts are ready until the quiet period, or else the last fifth.
     pub between: Option<Located<Drawn<Time>>>,
     // Spares a check that can't stand some fault, such as one that trusts the calendar. Off because
-    // chaos then finds less. Set it after such a false failure. Gain not measured. See
-    // journal/chaos.md.
+    // chaos then finds less. Set it after such a false failure. See journal/chaos.md.
     /// Kinds of fault that chaos leaves out, by their names under `faults`.
     #[serde(default)]
     pub without: Vec<FaultKind>,
-    // The same as `run --branch`, and off because a seed alone names a run. Set it to try another
-    // future from some moment. Its own gain was not measured; see journal/search.md.
     /// From each of these times on, chaos is drawn from another seed, or there is none.
     #[serde(default)]
     pub branches: Vec<Branch>,

@@ -168,8 +168,6 @@ fault! {
     #[serde(default, deserialize_with = "super::words::hosts")]
     #[schemars(with = "Option<serde_json::Value>")]
     peers: Located<Words>,
-    // Tests a host that hears but isn't heard. Off because a partition usually cuts both ways. Turn
-    // it on to test failure detectors. Gain not measured; no journal entry.
     /// A partition drops only what `hosts` send.
     one_way: bool,
     /// Only what `hosts` receive, or only what they send.

@@ -234,8 +234,6 @@ pub struct General {
     _jobs: Option<BTreeMap<String, u64>>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,
-    // Gives the system time to recover before it is judged. Off because only you know how long that
-    // takes. Set it if a check needs recovery. Gain not measured, and no journal entry is about it.
     /// For this long before the stop time no fault begins, and those with a `for` are over.
     #[serde(default)]
     pub quiet_period: Time,
@@ -244,13 +242,13 @@ pub struct General {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub calm_from: Option<Time>,
     // Keeps faults off a system that is still starting. Off so that a fault's time means what it
-    // says. Set it if the start varies in length. Gain not measured. See journal/supervisor.md.
+    // says. Set it if the start varies in length. See journal/supervisor.md.
     /// The times of faults count from when these hosts' processes are ready.
     pub faults_after: Option<Located<Words>>,
     /// Chaos waits for the `ready` of each process that is due to start within this time.
     pub startup_time: Option<Time>,
     // Saves the time after the workload. Off because only you know which hosts those are. Set it if
-    // servers outlive their clients. Gain not measured. See journal/supervisor.md.
+    // servers outlive their clients. See journal/supervisor.md.
     /// The run ends when those of these hosts' processes that are expected to end have ended.
     pub stop_after: Option<Located<Words>>,
     // A failing full Driftnet cost 32 to 56 core-seconds with it, and a whole seed 53 to 68. Off
@@ -258,8 +256,6 @@ pub struct General {
     // journal/chaos.md.
     /// The run ends as soon as a host meets a failure.
     pub stop_at_first_failure: Option<Located<bool>>,
-    // Lets a network start without loss. Off, as in Shadow. Set it if loss at the start is not what
-    // you test. Gain not measured; no journal entry.
     /// No packet is lost by chance before this time.
     #[serde(default)]
     pub bootstrap_end_time: Time,
@@ -362,8 +358,6 @@ with_settings! {
         bandwidth: Spread<Bandwidth>,
         bandwidth_up: Spread<Bandwidth>,
         bandwidth_down: Spread<Bandwidth>,
-        // This and `jitter` test a bad link. Off so that a link does only what is written. Set them
-        // to exercise retries and reordering. Gain not measured; no journal entry.
         /// The chance that the link loses a packet, in each direction.
         loss: Spread<Fraction>,
         /// Each packet takes up to this much longer on the link.
@@ -405,10 +399,6 @@ with_settings! {
         /// Files and directories to lay over the root, by their paths. A relative one is in the working directory.
         #[schemars(with = "Option<BTreeMap<String, File>>")]
         files: Entries<File>,
-        // This and `keep` bring a host's files into checks and into the stored run. Off because
-        // only you know which matter, and they take room. Set them for a program that logs to a
-        // file, or whose data a checker reads. Gain not measured, and no journal entry is about
-        // them.
         /// Files whose lines count as output, for checks, readiness and faults. A `*` stands for any text.
         logs: Vec<Located<String>>,
         /// What the host writes at or below these paths is stored in the run, in `hosts/NAME/rootfs`.
@@ -427,8 +417,8 @@ with_settings! {
         /// How much the files that the host writes may take. 4 GiB by default.
         disk_size: Size,
         // Lets a program go on where the run would stop by name. Off because it then runs other
-        // code than on a real machine. Set it when the stop's message says so. Gain not measured.
-        // See journal/io-uring.md and journal/bugs/absent-flag-ignored.md.
+        // code than on a real machine. Set it when the stop's message says so. See
+        // journal/io-uring.md and journal/bugs/absent-flag-ignored.md.
         /// Features to report as missing, as an older Linux would.
         absent: Vec<Feature>,
         // Lets a run pass in spite of an end or a report. Empty because each entry can hide a real
@@ -442,8 +432,8 @@ with_settings! {
         /// Asks about each failure of a child, even if its parent collects the status, as in `client | tee log`.
         strict_children: bool,
         // A range varies the ids between hosts and seeds. Off because scripts for Shadow open
-        // `NAME.1000.stdout`. Set it if programs take their id for a random number. Gain not
-        // measured. See journal/reboots.md.
+        // `NAME.1000.stdout`. Set it if programs take their id for a random number. See
+        // journal/reboots.md.
         /// The first process id. A value, or a range to draw from.
         first_pid: Located<Drawn<Count>>,
     }
@@ -532,8 +522,7 @@ pub struct Process {
     /// `{exited: 0}` by default.
     pub expected_final_state: Option<FinalState>,
     // Accepts both a job that ends and a server that runs on. Off because a server could then quit
-    // unnoticed. Turn it on if either is right, as `import` does. Gain not measured. See
-    // journal/compose.md.
+    // unnoticed. Turn it on if either is right, as `import` does. See journal/compose.md.
     /// An exit with 0 is as good as that state.
     pub may_exit: Option<bool>,
     /// Where it starts, if not in the host's working directory.
@@ -552,9 +541,6 @@ pub struct Process {
     pub restart: Option<Located<RestartPolicy>>,
     /// With `restart`: how long it stays down. 100 ms by default.
     pub restart_delay: Option<Located<Time>>,
-    // `once` keeps a crash from undoing a step, and `at_each_boot` repeats it. Off because `once`
-    // syncs for the program, which can hide a missing sync. Set it for steps that only prepare a
-    // test. Gain not measured, and no journal entry is about it.
     /// For a step that is expected to exit.
     pub runs: Option<Located<Runs>>,
     // Lets a test say when and where faults strike. Off because every host must then follow its

@@ -54,8 +54,6 @@ pub struct Hunt {
     /// Look only for failures whose signature matches. Others are listed, and the hunt goes on
     #[arg(long, value_name = "REGEX")]
     until: Option<Regex>,
-    // Collects every kind of failure. Off because it spends the whole budget, where one failure is
-    // enough to start on. Turn it on for a survey. Gain not measured; no journal entry.
     /// Use up the core time, whatever is found
     #[arg(long)]
     keep_going: bool,

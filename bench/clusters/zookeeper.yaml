@@ -5,7 +5,7 @@ chaos: { may_fail: [zk], failures: [network, crashes, restarts, pauses], longest
 hosts:
   zk:
     count: 3
-    harmless_reports: [java.lang.NullPointerException]    # half of the seeds log one, and a hunt would only make those again
+    allow: [{ report: java.lang.NullPointerException }]    # half of the seeds log one, and a hunt would only make those again
     files:
       data/myid: { text: '{index+1}' }
       zoo.cfg:

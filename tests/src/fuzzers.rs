@@ -53,8 +53,11 @@ pub fn with_mutated_calls(guest: &str, seed: u32, cases: u64) -> Bench {
 /// that the model of the disk follows every call, and then has to deal with the dirty pages.
 fn with_scenario(bench: Bench, process: &str) -> Bench {
     let general = "general: { stop_time: 100000h, memory_budget: 4 GiB }";
-    let settings = "absent: ['*', ia32], may_crash: ['*'], user: root, dirty_expire: 100000h";
-    let hosts = format!("hosts: {{ host: {{ {settings}, processes: [{{ {process} }}] }} }}");
+    let settings = "absent: ['*', ia32], user: root, dirty_expire: 100000h";
+    let hosts = format!(
+        "{}hosts: {{ host: {{ {settings}, processes: [{{ {process} }}] }} }}",
+        crate::MAY_CRASH
+    );
     let faults = "faults: [{ do: crash, at: 99999h }]";
     bench.write("scenario.yaml", with_wild_orphans(&format!("{general}\n{hosts}\n{faults}\n")));
     bench

@@ -301,7 +301,7 @@ impl Bench {
 }
 
 /// A line for the scenario of a program that has its children crash on purpose.
-pub const MAY_CRASH: &str = "host_option_defaults: { may_crash: ['*'] }\n";
+pub const MAY_CRASH: &str = "host_option_defaults: { allow: [{ crash: true }] }\n";
 
 /// The same scenario, in which a host's processes are counted unless it says otherwise.
 pub fn counted(scenario: &str) -> String {

@@ -330,14 +330,15 @@ fn a_sweep_shows_them_beneath_it_too_and_lists_them_all_for_scripts() {
 #[test]
 fn a_sweep_counts_the_uses_of_each_entry_and_names_those_never_used() {
     let bench = Bench::default();
-    let db = shell("exit 3", "", "count: 2, allow: [{ exit: 3 }], may_crash: [helper]");
+    let db =
+        shell("exit 3", "", "count: 2, allow: [{ exit: 3 }, { program: helper, crash: true }]");
     let defaults = "host_option_defaults: { allow: [{ signal: SIGBUS }] }";
     bench.write("s.yaml", scenario(&format!("db: {db}")) + defaults);
     bench
         .tidelock("sweep s.yaml --seeds 1..3 --jobs 2 --store store")
         .expect(0)
         .says("allowed 6 times: { exit: 3 } in `allow` of db\n")
-        .says("never used: \"helper\" in `may_crash` of db\n")
+        .says("never used: { program: helper, crash: true } in `allow` of db\n")
         .says("never used: { signal: SIGBUS } in `allow` of host_option_defaults\n");
 }
 
@@ -369,8 +370,12 @@ fn an_end_is_excused_only_by_what_its_own_start_said_just_before() {
     let exits_after = |seconds| {
         format!("mkdir 1 && {{ echo 'KeyError: 1'; sleep {seconds}; exit 7; }}; sleep 99")
     };
-    run(&format!("db: {}", shell(&exits_after(0), &keys, "may_crash: [sh]"))).expect(0);
-    run(&format!("db: {}", shell(&exits_after(10), &keys, "may_crash: [sh]")))
-        .expect(1)
-        .says("exited with 7");
+    run(&format!("db: {}", shell(&exits_after(0), &keys, "allow: [{ program: sh, crash: true }]")))
+        .expect(0);
+    run(&format!(
+        "db: {}",
+        shell(&exits_after(10), &keys, "allow: [{ program: sh, crash: true }]")
+    ))
+    .expect(1)
+    .says("exited with 7");
 }

@@ -177,22 +177,22 @@ fn a_report_that_the_scenario_calls_harmless_hides_no_other() {
     let script = "import time, traceback\ntry: {}['colour']\nexcept KeyError: traceback.print_exc()\n\
                   time.sleep(3)\n";
     let with = |end, host| verdict("python3 /scenario/app.py", &format!("{script}{end}"), host);
-    let harmless = "harmless_reports: [\"KeyError: 'colour'\"]";
+    let harmless = "allow: [{ report: \"KeyError: 'colour'\" }]";
     assert_eq!(with("exit('the peer is away')", ""), Report);
     assert_eq!(with("exit('the peer is away')", harmless), End);
-    assert_eq!(with("exit('the peer is away')", "may_crash: [sh]"), End);
+    assert_eq!(with("exit('the peer is away')", "allow: [{ program: sh, crash: true }]"), End);
     assert_eq!(with("exit(repr(KeyError('b')))", harmless), End);
     assert_eq!(with("{}['size']", harmless), Report);
     assert_eq!(with("exit(str([TypeError('a'), \"KeyError: 'colour'\"]))", harmless), End);
     let probe = "python3 -Sc 'assert False, \"no such feature\"'; exit 3";
-    assert_eq!(verdict("sh /scenario/app.py", probe, "harmless_reports: [no such]"), End);
+    assert_eq!(verdict("sh /scenario/app.py", probe, "allow: [{ report: no such }]"), End);
 }
 
 #[test]
 fn a_harmless_report_has_some_words_and_may_have_its_numbers() {
     let run = |text: &str| {
         let process = json!({ "path": "sh", "args": ["-c", "python3 -Sc '{}[17]'; exit 0"] });
-        let host = json!({ "processes": [process], "harmless_reports": [text] });
+        let host = json!({ "processes": [process], "allow": [{ "report": text }] });
         let scenario = json!({ "general": { "stop_time": "5s" }, "hosts": { "db": host } });
         Bench::default().run(&scenario.to_string(), "run", "")
     };

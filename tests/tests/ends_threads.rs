@@ -35,7 +35,9 @@ fn a_defect_that_ends_only_a_thread_does_not_pass() {
             (format!("{command}: {script}"), found, *expected)
         })
     }));
-    for setting in ["may_crash: [python3]", "harmless_reports: [AssertionError]"] {
+    for setting in
+        ["allow: [{ program: python3, crash: true }]", "allow: [{ report: AssertionError }]"]
+    {
         assert_eq!(verdict(commands[0], &format!("{head}{}", cases[1].0), setting), Passed);
     }
 }

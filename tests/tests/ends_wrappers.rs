@@ -34,7 +34,8 @@ fn check_wrappers_on(host: &str, cases: &[(&str, Verdict)]) {
 fn check_harmless(scripts: &[&str]) {
     let all = |verdict| Vec::from_iter(scripts.iter().map(|&script| (script, verdict)));
     check_wrappers(&all(Report));
-    let allow = "may_crash: [python3, cat], allow: [{ exit: 1 }, { exit: 143 }]";
+    let allow = "allow: [{ exit: 1 }, { exit: 143 }, \
+        { program: python3, crash: true }, { program: cat, crash: true }]";
     check_wrappers_on(allow, &all(Passed));
 }
 
@@ -110,7 +111,10 @@ fn a_wrapper_that_heeds_no_status_or_several_hides_no_defect() {
         ("if PROBE; then REFUSED; else MISSING; fi", Report),
     ]);
     let script = "python3 -Sc 'assert False'; exit 3";
-    assert_eq!(verdict("sh /scenario/app.py", script, "may_crash: [python3]"), End);
+    assert_eq!(
+        verdict("sh /scenario/app.py", script, "allow: [{ program: python3, crash: true }]"),
+        End
+    );
 }
 
 #[test]
@@ -213,7 +217,11 @@ fn a_wrapper_in_python_is_judged_in_the_same_way() {
 fn a_script_with_a_name_of_its_own_can_be_excused_without_its_interpreter() {
     let probe = "printf '#!/usr/bin/python3 -S\\nassert False' > probe; chmod +x probe; ./probe";
     let with = |then| {
-        verdict("sh /scenario/app.py", &format!("{probe}; {then}"), "may_crash: [probe, sh]")
+        verdict(
+            "sh /scenario/app.py",
+            &format!("{probe}; {then}"),
+            "allow: [{ program: probe, crash: true }, { program: sh, crash: true }]",
+        )
     };
     assert_eq!(with("sleep 99"), Passed);
     assert_eq!(with("python3 -Sc 'assert False'; sleep 99"), Report);

@@ -12,8 +12,7 @@ use tidelock_tests::circumstances::{TWISTS, Twist};
 use tidelock_tests::{Bench, alone, execute, fuzzers};
 
 /// Where we lack something, the guest goes on to its next attempt.
-const LENIENT: &str =
-    "host_option_defaults: { may_crash: [random_calls], absent: ['*', ia32], user: root }\n";
+const LENIENT: &str = "host_option_defaults: { allow: [{ program: random_calls, crash: true }], absent: ['*', ia32], user: root }\n";
 
 fn bench_for(program: &str, flags: &[&str], scenario: &str) -> Bench {
     let bench = Bench::default();

@@ -549,7 +549,8 @@ fn a_restart_policy_hides_no_failed_assertion() {
         let bench = Bench::default();
         bench.write("app.py", program);
         let mut host = retrying_host([shell("python3 /scenario/app.py; exit $?", keys)]);
-        host["may_crash"] = json!(may_crash);
+        host["allow"] =
+            may_crash.iter().map(|name| json!({ "program": name, "crash": true })).collect();
         let scenario = json!({ "general": { "stop_time": 5 }, "hosts": { "a": host } });
         bench.run(&scenario.to_string(), "run", "")
     };

@@ -93,7 +93,7 @@ general: { stop_time: 1 min }
 hosts:
   host:
     user: root
-    may_crash: [random_tasks]
+    allow: [{ program: random_tasks, crash: true }]
     absent: ['shmctl:listing', 'semctl:listing', 'msgctl:listing', 'msgrcv:MSG_COPY', 'seccomp:listener',
       'mq_notify:SIGEV_THREAD', 'rt_sigreturn:single_step', 'prctl:PR_SET_TSC', 'prctl:PR_SET_MM',
       'prctl:PR_MCE_KILL', 'prctl:PR_SET_IO_FLUSHER', 'prctl:PR_SET_SYSCALL_USER_DISPATCH',

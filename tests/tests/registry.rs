@@ -187,7 +187,7 @@ fn a_damaged_image_is_not_kept_and_a_built_one_is_not_pulled() {
 }
 
 #[test]
-fn what_the_first_release_has_pulled_needs_no_network_and_is_mended_with_one() {
+fn what_the_first_release_has_pulled_is_refused_until_it_is_pulled_again() {
     let bench = Bench::default();
     let registry = Registry::start(&bench);
     let (digest, name) =
@@ -199,12 +199,13 @@ fn what_the_first_release_has_pulled_needs_no_network_and_is_mended_with_one() {
     bench.convert_image(&format!(
         "--src-tls-verify=false --src-creds=ann:sesame docker://{name} {archive}"
     ));
-    assert_eq!(output_after_import(&bench, "offline", "--pull never"), "old\n");
-    import(&bench, "refused", "").expect(0).says("its digest is not checked");
+    for pull in ["--pull never", ""] {
+        import(&bench, "refused", pull).expect(2).says("once with `--pull missing`");
+    }
     import(&bench, "none", "--pull always").expect(2);
     registry.log_in(&bench, LOGIN);
-    import(&bench, "online", "").expect(0);
-    assert!(!import(&bench, "mended", "--pull never").expect(0).stderr.contains("not checked"));
+    import(&bench, "online", "--pull missing").expect(0);
+    assert_eq!(output_after_import(&bench, "mended", "--pull never"), "old\n");
 }
 
 /// Returns the address of a registry that asks for credentials with this `scheme`, and the lines that it is sent.

@@ -305,10 +305,12 @@ const NIL_POINTER: &str = "(echo panic: runtime error: nil pointer dereference >
 fn a_child_whose_runtime_turns_its_crash_into_an_exit_fails_the_run() {
     let master = |child: &str| shell(&format!("{child}; sleep 999"), RUNNING);
     run(&master(NIL_POINTER), "").0.expect(1).says("reported: panic");
-    run(&master(NIL_POINTER), "host_option_defaults: { may_crash: ['*'] }").0.expect(0);
+    run(&master(NIL_POINTER), "host_option_defaults: { allow: [{ crash: true }] }").0.expect(0);
     let asserts = master("python3 -c \"assert False\"");
     run(&asserts, "").0.expect(1).says("reported: AssertionError");
-    run(&asserts, "host_option_defaults: { may_crash: [python3] }").0.expect(0);
+    run(&asserts, "host_option_defaults: { allow: [{ program: python3, crash: true }] }")
+        .0
+        .expect(0);
 }
 
 #[test]

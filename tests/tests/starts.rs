@@ -30,7 +30,10 @@ fn a_crashed_daemon_is_not_ready_and_a_reboot_starts_it_again() {
     let crashes = Script::of("echo start; (sleep 1; kill -SEGV $BASHPID) &");
     let script = Script { host: "allow: [{ signal: SIGSEGV }]", other_hosts: &other, ..crashes };
     assert_eq!(script.prints(0), "start start");
-    Script { host: "may_crash: [bash]", ..crashes }.run().expect(1).says("the daemon bash");
+    Script { host: "allow: [{ program: bash, crash: true }]", ..crashes }
+        .run()
+        .expect(1)
+        .says("the daemon bash");
 }
 
 #[test]

@@ -207,12 +207,15 @@ fn a_daemon_that_has_left_its_parent_is_struck_and_started_again() {
 fn a_descendant_that_crashes_fails_the_run_unless_it_may() {
     let crashes = "cp /bin/sh other; for i in $(seq 20); do ./other -c 'kill -ABRT $$'; done
         sh -c 'sleep 1; kill -SEGV $$' &";
-    let allowing = |names| format!("host_option_defaults: {{ may_crash: {names} }}");
+    let allowing = |names: &[&str]| {
+        let entries = names.iter().map(|name| format!("{{ program: {name}, crash: true }}"));
+        format!("host_option_defaults: {{ allow: [{}] }}", Vec::from_iter(entries).join(", "))
+    };
     script(crashes, "", "").1.expect(1).says("{ program: other, signal: SIGABRT }");
-    script(crashes, "", &allowing("[other]")).1.expect(1).says("{ program: sh, signal: SIGSEGV }");
+    script(crashes, "", &allowing(&["other"])).1.expect(1).says("{ program: sh, signal: SIGSEGV }");
     // The orphan may crash, unless that leaves its service down for good.
-    script(&format!("{crashes} sleep 1d &"), "", &allowing("[other, sh]")).1.expect(0);
-    script(crashes, "", &allowing("[other, sh]")).1.expect(1).says("the daemon sh");
+    script(&format!("{crashes} sleep 1d &"), "", &allowing(&["other", "sh"])).1.expect(0);
+    script(crashes, "", &allowing(&["other", "sh"])).1.expect(1).says("the daemon sh");
 }
 
 #[test]

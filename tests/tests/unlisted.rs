@@ -160,7 +160,7 @@ fn a_report_in_a_file_does_not_let_a_program_that_may_crash_exit() {
     let script = "(sleep 1; echo 'panic: lost' > FILE; exit 3) & exit 0";
     let verdict = |file: &str| {
         let process = json!({ "path": "sh", "args": ["-c", format!("sleep 99 & {}", script.replace("FILE", file))] });
-        let host = format!("{{ processes: [{process}], may_crash: [sh] }}");
+        let host = format!("{{ processes: [{process}], allow: [{{ program: sh, crash: true }}] }}");
         Bench::default().run(
             &format!("general: {{ stop_time: 9s }}\nhosts: {{ db: {host} }}"),
             "run",

@@ -12,7 +12,7 @@ use tidelock_scenario::Date;
 use crate::accounts::Accounts;
 use crate::engines::{Engines, Saved};
 use crate::omissions::Omissions;
-use crate::registry::{Fetched, Pull, Pulled, is_users_choice};
+use crate::registry::{Pull, Pulled, is_users_choice};
 use crate::{Error, Options, Result, absolute, relative_to};
 
 const EXTENSIONS: [&str; 7] =
@@ -232,13 +232,7 @@ impl<'a> Images<'a> {
         let (name, asked) = (&wanted.names[0], self.options.pull);
         let is_withheld = asked.is_none() && wanted.may_hold_secret && !is_users_choice(name);
         let reason = match pulled.fetch(name, asked.unwrap_or(if is_withheld { Pull::Never } else { Pull::Missing })) {
-            Ok(Fetched { archive, is_checked }) => {
-                if !is_checked {
-                    let reason = "an earlier release has pulled it, and its digest is not checked until you import again with the registry in reach";
-                    omissions.add(&wanted.user, "image", reason);
-                }
-                return Ok(candidates_in(&archive)?.into_iter().next());
-            }
+            Ok(archive) => return Ok(candidates_in(&archive)?.into_iter().next()),
             Err(_) if is_withheld => "its name holds a variable of yours, and you have no login for its registry; if that may see the name, give `--pull missing`".into(),
             Err(error) => error.to_string(),
         };

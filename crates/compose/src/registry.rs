@@ -49,12 +49,6 @@ pub struct Pulled {
     pins: BTreeMap<String, String>,
 }
 
-pub struct Fetched {
-    pub archive: PathBuf,
-    /// Whether it is known to have the digest.
-    pub is_checked: bool,
-}
-
 impl Pulled {
     pub fn open(directory: PathBuf) -> Result<Self> {
         let path = directory.join(PINS);
@@ -69,7 +63,7 @@ impl Pulled {
     }
 
     /// A registry is asked only for what isn't here yet.
-    pub fn fetch(&mut self, name: &str, pull: Pull) -> Result<Fetched> {
+    pub fn fetch(&mut self, name: &str, pull: Pull) -> Result<PathBuf> {
         let (repository, written) = split(name);
         let pinned = self.pins.get(name).filter(|_| pull != Pull::Always);
         let verifies = !is_on_loopback(name);
@@ -90,13 +84,11 @@ impl Pulled {
         if !holds(&archive, &digest) {
             let source = Remote { url: format!("docker://{repository}@{digest}"), verifies, pull };
             match source.copy(&digest, &folder, &archive) {
-                Err(_) if pinned == Some(&digest) && is_converted(&archive) => {
-                    return Ok(Fetched { archive, is_checked: false });
-                }
                 Err(error) if archive.exists() => {
                     let path = archive.display();
                     return Err(error.within(format!(
-                        "nothing shows that {path} has its digest, so it must be pulled again"
+                        "nothing shows that {path} has its digest, so it must be pulled again: import it once \
+                         with `--pull missing` and the registry in reach"
                     )));
                 }
                 copied => copied?,
@@ -105,7 +97,7 @@ impl Pulled {
         if self.pins.get(name) != Some(&digest) {
             self.pin(name, digest)?;
         }
-        Ok(Fetched { archive, is_checked: true })
+        Ok(archive)
     }
 
     fn pin(&mut self, name: &str, digest: String) -> Result<()> {
@@ -125,12 +117,6 @@ impl Pulled {
 fn holds(archive: &Path, digest: &String) -> bool {
     let images = StoredImage::all_in(archive);
     matches!(images.as_deref(), Ok([image]) if image.digests.contains(digest) && image.has_whole_layers(archive))
-}
-
-/// Whether `archive` is as release 0.1.0 kept what it pulled: in Docker's format, with no name and no digest.
-fn is_converted(archive: &Path) -> bool {
-    let images = StoredImage::all_in(archive);
-    matches!(images.as_deref(), Ok([image]) if image.digests.is_empty() && image.names.is_empty())
 }
 
 /// Whether no stranger can have chosen who runs the registry of `name`: it is the default one, is on this

@@ -1,6 +1,6 @@
-//! What a scenario lets happen that would fail a run: the entries of `allow`, and its short forms
-//! `may_crash` and `harmless_reports`. Each can be asked whether it permits an end or a report, and
-//! the narrowest entry that does is made here too, so that the two agree.
+//! What a scenario lets happen that would fail a run: the entries of `allow`. Each can be asked
+//! whether it permits an end or a report, and the narrowest entry that does is made here too, so
+//! that the two agree.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -45,48 +45,31 @@ pub struct ReportFacts<'a> {
 pub struct Allowance {
     /// Where and how the scenario has it. Hosts that share an entry share its name.
     pub name: String,
-    terms: Terms,
-}
-
-enum Terms {
-    Entry(Allow),
-    /// The program's crashes, its reports, and the exits that follow those. But not its final state.
-    MayCrash(ProgramName),
+    entry: Allow,
 }
 
 impl Allowance {
     pub fn permits_end(&self, end: &EndFacts<'_>) -> bool {
-        match &self.terms {
-            Terms::Entry(entry) => {
-                let is_said = |part| end.last_lines.iter().any(|line| has_part(line, part));
-                entry.status() == Some(end.status)
-                    && entry.applies_to(&end.programs, end.follows_disk_error)
-                    && entry.says.as_ref().is_none_or(is_said)
-            }
-            Terms::MayCrash(name) => {
-                name.is_among(&end.programs)
-                    && !end.is_final_state
-                    && (end.status.is_crash() || end.has_reported)
-            }
-        }
+        let entry = &self.entry;
+        let is_said = |part| end.last_lines.iter().any(|line| has_part(line, part));
+        let is_meant = if entry.crash.is_some() {
+            !end.is_final_state && (end.status.is_crash() || end.has_reported)
+        } else {
+            entry.status() == Some(end.status) && entry.says.as_ref().is_none_or(is_said)
+        };
+        is_meant && entry.applies_to(&end.programs, end.follows_disk_error)
     }
 
     pub fn permits_report(&self, report: &ReportFacts<'_>) -> bool {
-        match &self.terms {
-            Terms::Entry(entry) => {
-                entry.report.as_ref().is_some_and(|part| has_part(report.text, part))
-                    && entry.applies_to(&report.programs, report.follows_disk_error)
-            }
-            Terms::MayCrash(name) => name.is_among(&report.programs),
-        }
+        let entry = &self.entry;
+        let is_quoted = entry.report.as_ref().is_some_and(|part| has_part(report.text, part));
+        (entry.crash.is_some() || is_quoted)
+            && entry.applies_to(&report.programs, report.follows_disk_error)
     }
 
     /// The status of the ends that it may permit, if there are any. The inner `None` stands for all.
     pub(crate) fn status(&self) -> Option<Option<Status>> {
-        match &self.terms {
-            Terms::Entry(entry) => entry.status().map(Some),
-            Terms::MayCrash(_) => Some(None),
-        }
+        if self.entry.crash.is_some() { Some(None) } else { self.entry.status().map(Some) }
     }
 }
 
@@ -102,8 +85,8 @@ impl Allow {
                 None
             },
             says: fatal_line.and_then(quote),
-            report: None,
             after: end.follows_disk_error.then_some(After::DiskError),
+            ..Self::default()
         }
     }
 
@@ -184,11 +167,7 @@ impl Scenario {
     /// The texts by which any host's allowances name reports.
     pub(crate) fn quoted_reports(&self) -> BTreeSet<String> {
         let allowances = self.hosts.all.iter().flat_map(|host| self.allowances_of(host));
-        let quotes = allowances.filter_map(|allowance| match allowance.terms {
-            Terms::Entry(entry) => Some(entry.report?.0),
-            Terms::MayCrash(_) => None,
-        });
-        quotes.collect()
+        allowances.filter_map(|allowance| Some(allowance.entry.report?.0)).collect()
     }
 
     pub(crate) fn allowances_of(&self, host: &HostInstance) -> Vec<Allowance> {
@@ -202,21 +181,11 @@ impl Scenario {
 }
 
 fn listed_in(owner: &str, settings: &Settings<'_>) -> Vec<Allowance> {
-    let named = |key, written: String, terms| Allowance {
-        name: format!("{written} in `{key}` of {owner}"),
-        terms,
+    let allowance = |Located { value: entry, .. }: &Located<Allow>| {
+        let name = entry.stored_name.clone().unwrap_or_else(|| format!("{entry} in `allow`"));
+        Allowance { name: format!("{name} of {owner}"), entry: entry.clone() }
     };
-    let entries = settings.allow.into_iter().flatten();
-    let entries =
-        entries.map(|entry| named("allow", entry.to_string(), Terms::Entry(entry.value.clone())));
-    let crashes = settings.may_crash.into_iter().flatten().map(|name| {
-        named("may_crash", format!("{name:?}"), Terms::MayCrash(ProgramName(name.clone())))
-    });
-    let reports = settings.harmless_reports.into_iter().flatten().map(|part| {
-        let entry = Allow { report: Some(part.clone()), ..Allow::default() };
-        named("harmless_reports", format!("{:?}", part.0), Terms::Entry(entry))
-    });
-    entries.chain(crashes).chain(reports).collect()
+    settings.allow.into_iter().flatten().map(allowance).collect()
 }
 
 /// Refuses an entry that could permit nothing, or that says two things.
@@ -225,13 +194,17 @@ pub fn validate(document: &Document) -> Result<()> {
 }
 
 fn check(entry: &Located<Allow>) -> Result<()> {
-    let Allow { exit, signal, says, report, after, .. } = &entry.value;
-    let subjects = [exit.is_some(), signal.is_some(), report.is_some()];
+    let Allow { exit, signal, says, report, crash, after, .. } = &entry.value;
+    let subjects = [exit.is_some(), signal.is_some(), report.is_some(), crash.is_some()];
     let (message, help) = if subjects.iter().filter(|&&is_given| is_given).count() != 1 {
         (
             "an entry allows exactly one thing",
-            "give it one of `exit`, `signal` and `report`, and make an entry for each other",
+            "give it one of `exit`, `signal`, `report` and `crash`, and make an entry for each other",
         )
+    } else if *crash == Some(false) {
+        ("this entry allows nothing", "delete it")
+    } else if crash.is_some() && (says.is_some() || after.is_some()) {
+        ("`crash` goes only with `program`", "to allow less, use `exit`, `signal` or `report`")
     } else if says.is_some() && report.is_some() {
         ("`says` goes with `exit` or `signal`", "put that text in `report`")
     } else if after.is_some() && signal.is_some_and(|signal| signal != Signal::ABORT) {

@@ -19,6 +19,7 @@ const PASSED: &str = "^The test has passed[.]$";
 /// The process starts when all that have a `ready` are ready, and the run ends when it has ended.
 pub fn with_driver(text: &str, path: &Path, process: Value) -> Result<String, Error> {
     let made = Document::parse(text).and_then(|mut document| {
+        document.refuse_retired_keys()?;
         let folder = places::folder_for(&document, path);
         document.fill_templates(&mut |name| places::read_side_file(&folder, name));
         add(&document, path, process)

@@ -115,6 +115,7 @@ impl Scenario {
         let scenario =
             Self::build(Edition::Current, text, path, Course::default(), places::read_side_file)?;
         checks::refuse_slips(&scenario.document, &parameters::filled(&scenario.text))
+            .and_then(|()| scenario.document.refuse_retired_keys())
             .and_then(|()| scenario.document.refuse_unused_parameters())
             .map_err(|mistake| mistake.in_file(path, &scenario.text))?;
         // A run names its folder in text, and could not find it again.

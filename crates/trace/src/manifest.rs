@@ -66,7 +66,7 @@ pub struct Verdict {
     /// The names of the checks that were not made. A run that has any has not passed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<String>,
-    /// Each entry of the scenario's `allow` and of its short forms, and how much it has permitted.
+    /// Each entry of the scenario's `allow`, and how much it has permitted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub allowed: BTreeMap<String, u64>,
     #[serde(default, skip_serializing_if = "Tested::is_empty")]

@@ -132,7 +132,7 @@ fn simulate(suite: &dyn Suite, cases: &[String], execution: &str) -> Ended {
         // The suite gets the words and the variables that it gets natively, and no others.
         "general": { "stop_time": "1 h", "defaults": "shadow", "date": DATE },
         "host_option_defaults": { "execution": execution },
-        "hosts": { "host": { "cpus": 4, "may_crash": ["*"], "absent": suite.absent(), "processes": [process] } },
+        "hosts": { "host": { "cpus": 4, "allow": [{ "crash": true }], "absent": suite.absent(), "processes": [process] } },
     });
     let bench = bench_for(suite);
     let ended = bench.run(&scenario.to_string(), "run", "--workers 1");

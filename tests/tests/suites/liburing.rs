@@ -34,8 +34,7 @@ fn failure(case: &str, execution: &str) -> Option<String> {
     }
     let script = format!("cp /scenario/exec-target.t . && exec /scenario/{case}.t");
     let process = json!({ "path": "/bin/sh", "args": ["-c", script] });
-    let host =
-        json!({ "cpus": 4, "execution": execution, "may_crash": ["*"], "processes": [process] });
+    let host = json!({ "cpus": 4, "execution": execution, "allow": [{ "crash": true }], "processes": [process] });
     let scenario = json!({ "general": { "stop_time": "1 h" }, "hosts": { "host": host } });
     let ended = bench.run(&scenario.to_string(), "run", "--workers 1");
     (ended.code != Some(0)).then_some(ended.stderr)

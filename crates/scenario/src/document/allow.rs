@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::values::{LinePart, ProgramName, Signal};
 
-/// An end of a process, or a report, that doesn't fail the run. Has one of `exit`, `signal` and `report`.
+/// An end of a process, or a report, that doesn't fail the run. Has one of `exit`, `signal`, `report` and `crash`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Allow {
@@ -21,8 +21,13 @@ pub struct Allow {
     pub says: Option<LinePart>,
     /// A part of a report, such as that of a panic. `N` stands for a number.
     pub report: Option<LinePart>,
+    /// Any crash or report of the program, and an exit within a second of a report. If that ends its service, `restart` must start it again.
+    pub crash: Option<bool>,
     /// Only if it gives up after this, though it doesn't name the error.
     pub after: Option<After>,
+    /// What a stored verdict calls it, if it was written as a [retired](super::retired) key. A replay compares those names.
+    #[serde(skip)]
+    pub(crate) stored_name: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -35,13 +40,14 @@ pub enum After {
 /// In YAML, on one line.
 impl fmt::Display for Allow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { program, exit, signal, says, report, after } = self;
+        let Self { program, exit, signal, says, report, crash, after, .. } = self;
         let keys = [
             program.as_ref().map(|name| format!("program: {}", plain_or_quoted(&name.0))),
             exit.map(|code| format!("exit: {code}")),
             signal.map(|signal| format!("signal: {signal}")),
             says.as_ref().map(|part| format!("says: {}", quoted(&part.0))),
             report.as_ref().map(|part| format!("report: {}", quoted(&part.0))),
+            crash.map(|crash| format!("crash: {crash}")),
             after.map(|After::DiskError| "after: disk_error".into()),
         ];
         write!(f, "{{ {} }}", Vec::from_iter(keys.into_iter().flatten()).join(", "))

@@ -15,6 +15,7 @@ mod lifecycle;
 mod located;
 mod measure;
 pub mod parameters;
+mod retired;
 mod shadow;
 pub mod test_commands;
 pub mod units;
@@ -95,6 +96,9 @@ pub struct Document {
     /// Shadow's options. Those for socket buffers are obeyed, and the rest are ignored.
     #[schemars(with = "Option<BTreeMap<String, Ignored>>")]
     pub experimental: Entries<Option<shadow::Setting>>,
+    /// Where the text has keys of earlier releases. The other fields say what those meant.
+    #[schemars(skip)]
+    retired: Vec<retired::Retired>,
 }
 
 impl Document {
@@ -228,10 +232,10 @@ pub struct General {
     pub keep_times: Vec<Paths>,
     /// How much real CPU time a host may use while its clock hardly moves.
     pub cpu_budget: Option<Time>,
-    /// Stored runs' scenarios may have it. It has no effect.
-    #[serde(default, rename = "jobs", skip_serializing)]
+    /// See [`retired`].
+    #[serde(default, skip_serializing)]
     #[schemars(skip)]
-    _jobs: Option<BTreeMap<String, u64>>,
+    jobs: Option<Located<BTreeMap<String, u64>>>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,
     /// For this long before the stop time no fault begins, and those with a `for` are over.
@@ -340,11 +344,21 @@ macro_rules! with_settings {
         pub struct $name {
             $($(#[$about])* $key: Option<$value>,)*
             $($own)*
+            #[serde(default, skip_serializing)]
+            #[schemars(skip)]
+            may_crash: Option<Located<Vec<String>>>,
+            #[serde(default, skip_serializing)]
+            #[schemars(skip)]
+            harmless_reports: Option<Located<Vec<LinePart>>>,
         }
 
         impl $name {
             fn settings(&self) -> Settings<'_> {
                 Settings { $($key: self.$key.as_ref(),)* }
+            }
+
+            fn migrate(&mut self) -> Vec<retired::Retired> {
+                retired::into_allow(&mut self.allow, self.may_crash.take(), self.harmless_reports.take())
             }
         }
     };
@@ -425,10 +439,6 @@ with_settings! {
         // defect. Add the one that a failure prints, if that is meant. See journal/contract.md.
         /// The ends of processes, and the reports, that don't fail the run.
         allow: Vec<Located<Allow>>,
-        /// A short form of `allow`: programs, by file name, that may crash or report. `*` stands for all.
-        may_crash: Vec<String>,
-        /// A short form of `allow`: each text is the `report` of an entry.
-        harmless_reports: Vec<LinePart>,
         /// Asks about each failure of a child, even if its parent collects the status, as in `client | tee log`.
         strict_children: bool,
         // A range varies the ids between hosts and seeds. Off because scripts for Shadow open
@@ -495,9 +505,7 @@ pub enum Role {
 impl Settings<'_> {
     /// Returns the defaults without those that describe or excuse the system under test.
     fn for_driver(self) -> Self {
-        let (allow, may_crash, harmless_reports) = (None, None, None);
-        let (image, hostname, aliases, logs) = (None, None, None, None);
-        Self { allow, may_crash, harmless_reports, image, hostname, aliases, logs, ..self }
+        Self { allow: None, image: None, hostname: None, aliases: None, logs: None, ..self }
     }
 }
 

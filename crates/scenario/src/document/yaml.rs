@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer};
 use serde_saphyr::{Error, MessageFormatter, UserMessageFormatter};
 
 use super::parameters::Parameters;
+use super::retired::{self, Retired};
 use super::{ChaosSection, Document, Located, Process, Words, shadow};
 use crate::error::{Mistake, Result};
 
@@ -64,6 +65,7 @@ impl Document {
         let mut document: Self = serde_saphyr::from_str_with_options(text, options)
             .map_err(|error| parameters.explain(explain(&error, text), text))?;
         document.parameters = parameters;
+        document.migrate();
         document.check_experimental()?;
         let stop = &document.general.stop_time;
         if stop.0 == 0 {
@@ -122,7 +124,11 @@ fn explain(error: &Error, text: &str) -> Mistake {
                     format!("unknown key `{field}`"),
                     format!("that was Shadow 2's name: use `{key}`"),
                 ),
-                None => Mistake::unknown(bytes, "key", field, expected.iter().copied()),
+                None => {
+                    let current =
+                        expected.iter().copied().filter(|key| !retired::KEYS.contains(key));
+                    Mistake::unknown(bytes, "key", field, current)
+                }
             }
         }
         Error::SerdeUnknownVariant { variant, expected, .. } => {
@@ -205,6 +211,7 @@ impl<'de> Visitor<'de> for Sections {
         let (mut general, mut network, mut host_option_defaults) = (None, None, None);
         let (mut hosts, mut faults, mut checks, mut experimental) = (None, None, None, None);
         let mut dns = None;
+        let mut retired = Vec::new();
         let mut measures = None;
         let mut prepare: Option<Vec<_>> = None;
         let mut chaos: Option<ChaosSection> = None;
@@ -218,8 +225,10 @@ impl<'de> Visitor<'de> for Sections {
                 "hosts" => hosts = map.next_value()?,
                 "faults" => faults = map.next_value()?,
                 "chaos" => chaos = map.next_value()?,
-                // The scenarios of stored runs may have this section, which served only their controls.
-                "written_from" => _ = map.next_value::<IgnoredAny>()?,
+                "written_from" => {
+                    let section: Located<IgnoredAny> = map.next_value()?;
+                    retired.push(Retired::without_effect("written_from", section));
+                }
                 "parameters" => _ = map.next_value::<IgnoredAny>()?,
                 "measures" => measures = map.next_value()?,
                 "checks" => checks = map.next_value()?,
@@ -242,6 +251,7 @@ impl<'de> Visitor<'de> for Sections {
             measures: measures.unwrap_or_default(),
             checks: checks.unwrap_or_default(),
             experimental: experimental.unwrap_or_default(),
+            retired,
         })
     }
 }

@@ -11,6 +11,7 @@ mod parameters;
 mod placeholders;
 mod places;
 mod population;
+mod retired;
 mod robustness;
 mod round_trip;
 mod variants;

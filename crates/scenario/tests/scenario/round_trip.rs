@@ -45,7 +45,7 @@ const SETTINGS: &str = "
     disk_size: 500 MB
     dirty_expire: 5s
     absent: [] | absent: [rseq, 'ioctl:*']
-    allow: [] | allow: [{ program: a, exit: 1, says: 'no' }, { signal: SIGABRT, after: disk_error }]
+    allow: [] | allow: [{ program: a, exit: 1, says: 'no' }, { signal: SIGABRT, after: disk_error }] | allow: [{ crash: true }]
     may_crash: [] | may_crash: ['*']
     harmless_reports: [KeyError]
     strict_children: true

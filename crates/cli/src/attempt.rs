@@ -18,7 +18,7 @@ use tidelock_trace::{Counted, Durability, Failure, Outcome, Verdict};
 
 use crate::attendant;
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::{advise, is_quiet, note};
 use crate::run_progress::RunProgress;
 
 /// Of failures, spinners and other notes, this many of each are shown.
@@ -28,7 +28,7 @@ const LISTED: usize = 10;
 #[command(next_help_heading = "How to compute it (never changes the digest)")]
 pub struct RunOptions {
     /// Threads that run hosts [default: one for each processor]
-    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
+    #[arg(long, short = 'j', value_name = "N", value_parser = crate::arguments::parallelism)]
     workers: Option<NonZeroUsize>,
     #[command(flatten)]
     packing: PackOptions,
@@ -47,18 +47,18 @@ pub struct RunOptions {
     // A check of the patcher. Off because a trap costs 2.5 µs, and a native call 0.22. Turn it on
     // if you suspect a patched call. See journal/interception.md.
     /// Patch no call site, so that every syscall traps
-    #[arg(long)]
+    #[arg(long, hide = true)]
     no_fast_path: bool,
     // Shows a run that depends on real time: with three such bugs put back, it caught them in 37 of
     // 100, 42 of 100 and 4 of 200 seeds. Off because it only adds work to a user's run. Turn it on
     // after a change to the watchdog, the gate or the main loop. See journal/ourselves.md.
     /// Cut horizons short, send watchdog ticks, park pages and restore snapshots at random, to test Tidelock itself
-    #[arg(long)]
+    #[arg(long, hide = true)]
     disturb: bool,
     // Shows here what such a machine would do. Off because the trap catches a `cpuid` that was not
     // patched. Turn it on to test the patcher. journal/patching.md has the background.
     /// Act as on a processor that can't trap `cpuid`
-    #[arg(long)]
+    #[arg(long, hide = true)]
     no_cpuid_faulting: bool,
     // Tells what to speed up. Off because it sets a timer to take samples. Turn it on when a run is
     // slow. See journal/performance.md and journal/staying-warm.md.
@@ -167,11 +167,14 @@ pub fn watched_with<T>(
 /// Tells stderr what happened, and returns the exit status for it.
 pub fn summarise(finished: &Finished) -> Exit {
     let Finished { manifest, hosts, wall, profile, restarts, .. } = finished;
-    restarts.iter().for_each(|why| note(format_args!("note: the run began again, because {why}")));
+    restarts
+        .iter()
+        .for_each(|why| advise(format_args!("note: the run began again, because {why}")));
     profile.iter().for_each(|profile| crate::profile::show(finished, profile));
     let named = || manifest.hosts.iter().map(|host| &host.name).zip(hosts);
     list(
         "counted hosts",
+        advise,
         named().filter_map(|(name, host)| {
             let Counted { onset, who, backtrace } = host.counted.as_ref()?;
             let frames: String = backtrace.lines().map(|frame| format!("\n  {frame}")).collect();
@@ -187,6 +190,7 @@ pub fn summarise(finished: &Finished) -> Exit {
     );
     list(
         "spinners",
+        advise,
         named().flat_map(|(name, host)| {
             host.spinners.iter().map(move |spinner| {
                 let (who, since) = (host.label(spinner.process), spinner.since);
@@ -196,13 +200,13 @@ pub fn summarise(finished: &Finished) -> Exit {
         }),
     );
     if hosts.iter().flat_map(|host| &host.spinners).any(|spinner| spinner.number.is_some()) {
-        note(format_args!(
+        advise(format_args!(
             "note: a loop that only waits takes far less real time with `execution: native`"
         ));
     }
     let outcome = manifest.verdict.outcome;
     list(
-        "hosts on which a process gave up",
+        "hosts on which a process gave up", advise,
         named().filter(|_| outcome == Outcome::Passed).filter_map(|(name, host)| {
             let ends = host.processes.iter().filter_map(|start| Some((start, start.end.as_ref()?)));
             let mut ends = ends.filter(|(_, end)| end.excuse == Some(Excuse::GaveUp));
@@ -214,19 +218,30 @@ pub fn summarise(finished: &Finished) -> Exit {
         }),
     );
     let used = manifest.verdict.allowed.iter().filter(|&(_, &uses)| uses > 0);
-    list("entries", used.map(|(entry, &uses)| format!("note: {}", verdicts::uses_of(entry, uses))));
+    list(
+        "entries",
+        advise,
+        used.map(|(entry, &uses)| format!("note: {}", verdicts::uses_of(entry, uses))),
+    );
     list_failures(&manifest.verdict);
 
     let optional = manifest.verdict.tested.optional_assertions.iter();
     let of_faults = optional.filter(|(claim, _)| tidelock_runner::fault_of_claim(claim).is_some());
     let unmet = manifest.verdict.sometimes.iter().chain(of_faults).filter(|&(_, &is_met)| !is_met);
     let is_undecided = outcome == Outcome::Undecided;
-    let kind = |name| if is_undecided && is_about_input(name) { "undecided" } else { "note" };
+    let kind = |name| {
+        if is_undecided && is_about_input(name) {
+            Some("undecided")
+        } else {
+            (!is_quiet()).then_some("note")
+        }
+    };
     list(
         "such assertions",
-        unmet.map(|(name, _)| match tidelock_runner::fault_of_claim(name) {
-            Some(fault) => format!("warning: {fault} never struck in this seed"),
-            None => format!("{}: assertion {name:?} was not met in this seed", kind(name)),
+        note,
+        unmet.filter_map(|(name, _)| match tidelock_runner::fault_of_claim(name) {
+            Some(fault) => Some(format!("warning: {fault} never struck in this seed")),
+            None => Some(format!("{}: assertion {name:?} was not met in this seed", kind(name)?)),
         }),
     );
 
@@ -238,7 +253,7 @@ pub fn summarise(finished: &Finished) -> Exit {
     let syscalls: u64 = hosts.iter().map(|host| host.counts.syscalls).sum();
     let packets: u64 = hosts.iter().map(|host| host.counts.packets).sum();
     let simulated = Duration::from_nanos(manifest.ended_ns.as_nanos());
-    note(format_args!(
+    advise(format_args!(
         "seed {} {outcome}: {simulated:.1?} simulated in {wall:.1?}, {syscalls} syscalls, {packets} packets",
         manifest.seed,
     ));
@@ -267,7 +282,7 @@ fn list_failures(verdict: &Verdict) {
         }
     }
     let repeats = repeats.into_iter().map(|repeat| format!("failed: {}", describe(repeat)));
-    list("failures of those kinds", repeats);
+    list("failures of those kinds", note, repeats);
     verdict.skipped.iter().for_each(|name| note(format_args!("skipped: check `{name}`")));
     stop.into_iter().for_each(|stop| note(format_args!("error: {}", stop.text)));
 }
@@ -288,9 +303,9 @@ fn describe(Failure { host, at_ns, text, allow, source_line, .. }: &Failure) -> 
     text
 }
 
-fn list(what: &str, mut lines: impl Iterator<Item = String>) {
-    lines.by_ref().take(LISTED).for_each(note);
+fn list(what: &str, say: fn(String), mut lines: impl Iterator<Item = String>) {
+    lines.by_ref().take(LISTED).for_each(say);
     if let more @ 1.. = lines.count() {
-        note(format_args!("and {more} more {what}"));
+        say(format!("and {more} more {what}"));
     }
 }

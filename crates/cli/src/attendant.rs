@@ -14,7 +14,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tidelock_untrusted::drafts;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::{advise, is_quiet};
 
 const TICK: Duration = Duration::from_millis(50);
 const GRACE: Duration = Duration::from_millis(700);
@@ -84,6 +84,7 @@ pub fn announce(text: &str) {
     let mut status = status();
     if let Some(elapsed) = status.started.map(|started| started.elapsed())
         && elapsed >= QUIET_TIME
+        && !is_quiet()
     {
         status.erase();
         status.logged = None;
@@ -140,7 +141,7 @@ fn attend(activity: &str, is_interrupted: &AtomicBool) {
         }
         std::thread::sleep(TICK);
         let elapsed = started.elapsed();
-        if elapsed >= due {
+        if elapsed >= due && !is_quiet() {
             status().draw(activity, elapsed, is_terminal);
             let log_period = (elapsed / 4).clamp(LOG_PERIODS[0], LOG_PERIODS[1]);
             due = elapsed + if is_terminal { TERMINAL_PERIOD } else { log_period };
@@ -150,7 +151,7 @@ fn attend(activity: &str, is_interrupted: &AtomicBool) {
     if HEEDING.load(Relaxed) > 0 {
         std::thread::sleep(GRACE);
     }
-    drafts::remove_and_exit(|| Error::new(Exit::NoResult, "interrupted").report() as i32)
+    drafts::remove_and_exit(|| Error::new(Exit::NoResult, "interrupted").conclude() as i32)
 }
 
 /// `timeout` and some wrappers send each signal twice, so a second one counts only after the hint.
@@ -158,7 +159,7 @@ fn wait_while_keeping(is_interrupted: &AtomicBool) {
     let (began, mut has_hinted) = (Instant::now(), false);
     while IS_KEEPING.load(Relaxed) && !(is_interrupted.swap(false, Relaxed) && has_hinted) {
         if began.elapsed() > GRACE && !std::mem::replace(&mut has_hinted, true) {
-            note("note: storing what has been simulated; interrupt again to throw it away");
+            advise("note: storing what has been simulated; interrupt again to throw it away");
         }
         std::thread::sleep(TICK);
     }

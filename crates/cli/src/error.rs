@@ -76,6 +76,12 @@ impl Error {
         self.is_closed_pipe
     }
 
+    /// For the error that ends the command.
+    pub fn conclude(self) -> Exit {
+        crate::json::conclude_with_error(self.exit, &self.message, self.help.as_deref());
+        self.report()
+    }
+
     /// Prints it to stderr.
     pub fn report(self) -> Exit {
         const ERROR: Style = AnsiColor::Red.on_default().bold();

@@ -7,7 +7,7 @@ use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt;
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::advise;
 
 #[derive(Clone, clap::Args)]
 pub struct Forking {
@@ -42,7 +42,7 @@ impl Forking {
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
         for notice in scenario.shared_by_fork(at, start.as_ref()) {
-            note(format_args!("note: {notice}"));
+            advise(format_args!("note: {notice}"));
         }
         Ok(scenario)
     }
@@ -82,7 +82,7 @@ fn run_until_ready(scenario: &Scenario, options: Options) -> Result<(Instant, St
         attempt::watched(start.stop_time(), |watch| attempt.find_readiness(&out, options, watch))?;
     let (problem, help) = match found {
         Readiness::At(at, start) => {
-            note(format_args!(
+            advise(format_args!(
                 "note: ready at {at}; `--fork-at {at}` spares the run that has shown it"
             ));
             return Ok((at, start));

@@ -8,9 +8,11 @@ mod attendant;
 mod checkers;
 mod commands;
 mod console;
+mod default_names;
 mod error;
 mod forking;
 mod hints;
+mod json;
 mod original;
 mod output;
 mod own_files;
@@ -22,11 +24,12 @@ mod run_progress;
 mod shrinking;
 mod sweeping;
 mod terminal;
+mod usage;
 mod variants;
 
 use std::sync::LazyLock;
 
-use clap::{Parser, Subcommand};
+use clap::{FromArgMatches, Parser, Subcommand};
 pub use tidelock_engine::Build;
 
 use crate::error::{Error, Exit, Result};
@@ -34,8 +37,8 @@ use crate::error::{Error, Exit, Result};
 const AFTER_HELP: &str = "\
 Examples:
   tidelock init
-  tidelock hunt scenario.yaml --store hunt.store
-  tidelock run scenario.yaml --seed 41 --out run41
+  tidelock hunt scenario.yaml
+  tidelock run scenario.yaml --seed 41 -o run41
   tidelock trace syscalls run41 --host relay7
   tidelock replay run41
 
@@ -55,6 +58,9 @@ static VERSION: LazyLock<String> =
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// Show no progress and no advice. Errors, warnings and data stay
+    #[arg(long, short, global = true, display_order = 900)]
+    quiet: bool,
 }
 
 /// A command's help is on its own arguments.
@@ -128,6 +134,18 @@ impl Command {
         })
     }
 
+    /// Whether it must print an object even if it ends with an error.
+    fn answers_in_json(&self) -> bool {
+        match self {
+            Self::Run(command) => command.json,
+            Self::Sweep(command) => command.json,
+            Self::Hunt(command) => command.json,
+            Self::Replay(command) => command.json,
+            Self::Verify(command) => command.json,
+            _ => false,
+        }
+    }
+
     fn execute(self) -> Result<Exit> {
         match self {
             Self::Init(command) => command.execute(),
@@ -193,36 +211,21 @@ fn start_threads(command: &Command) -> Result<()> {
     threads.build_global().map_err(Error::no_thread)
 }
 
-/// The parser quotes what it can't place, which may be an address with a password in it.
-fn refuse(error: &clap::Error) -> ! {
-    let mut message = error.to_string();
-    let words = std::env::args_os().map(|word| word.to_string_lossy().into_owned());
-    let secrets = words.filter_map(|word| Some(word.rsplit_once('@')?.0.to_owned() + "@"));
-    for secret in secrets {
-        let value = secret.split_once('=').filter(|_| secret.starts_with('-'));
-        message = message.replace(value.map_or(&*secret, |it| it.1), "…@");
-    }
-    if !error.use_stderr() || message == error.to_string() {
-        error.exit();
-    }
-    output::note(message.trim_end());
-    std::process::exit(Exit::BadInput as i32)
-}
-
 pub fn main(build: &'static Build) -> ! {
     build.install();
     allocator::never_purge();
     // A write past `ulimit -f` then fails like any other. This can fail only for another signal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).ok();
-    let command = Arguments::try_parse().unwrap_or_else(|error| refuse(&error)).command;
+    let parsed =
+        usage::parser().try_get_matches().and_then(|found| Arguments::from_arg_matches(&found));
+    let Arguments { command, quiet } = parsed.unwrap_or_else(|error| usage::refuse(error));
+    output::set_quiet(quiet);
+    if command.answers_in_json() {
+        json::promise_answer();
+    }
     let started =
         start_threads(&command).and_then(|()| command.activity().map_or(Ok(()), attendant::start));
     let ended = started.and_then(|()| command.execute());
     attendant::leave_terminal();
-    tidelock_untrusted::drafts::remove_and_exit(|| ended.unwrap_or_else(Error::report) as i32)
-}
-
-#[test]
-fn the_commands_are_declared_consistently() {
-    <Arguments as clap::CommandFactory>::command().debug_assert();
+    tidelock_untrusted::drafts::remove_and_exit(|| ended.unwrap_or_else(Error::conclude) as i32)
 }

@@ -13,7 +13,7 @@ use tidelock_untrusted::{Escaped, parent_of};
 
 use crate::attempt::{self, RunOptions};
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::advise;
 use crate::provenance;
 
 /// For a run whose failures this build would name in other words.
@@ -30,7 +30,10 @@ pub fn open(path: &Path) -> Result<Original> {
 pub fn open_to_show(path: &Path) -> Result<Run> {
     let run = Run::open_even_if_interrupted(path)?;
     if run.manifest().verdict.outcome == Outcome::Interrupted {
-        note(format_args!("note: {}", tidelock_trace::Error::Interrupted(run.manifest().ended_ns)));
+        advise(format_args!(
+            "note: {}",
+            tidelock_trace::Error::Interrupted(run.manifest().ended_ns)
+        ));
     }
     Ok(run)
 }
@@ -85,7 +88,7 @@ pub fn note_build(manifest: &Manifest) {
     if manifest.version != this {
         let version = Escaped::field(&manifest.version);
         let commit = manifest.commit().map(|commit| format!(" (commit {commit})"));
-        note(format_args!(
+        advise(format_args!(
             "note: Tidelock {version}{} made this run, and gives its digest. This is {this}, so the digest may not hold",
             commit.unwrap_or_default()
         ));
@@ -111,7 +114,7 @@ pub fn capture(alone: &Alone<'_>, until: Range<Instant>) -> Result<()> {
         return Ok(());
     }
     if alone.captures_by_running() {
-        note(format_args!(
+        advise(format_args!(
             "note: running all hosts once, to capture what reaches {}",
             alone.name()
         ));
@@ -143,7 +146,7 @@ pub fn unchanged_source(places: &Places, inputs: &Listing, is_own: bool) -> Resu
     let changes = inputs.changes(&source)?;
     if changes.iter().all(Change::is_growth) {
         for growth in &changes {
-            note(format_args!("note: {growth}, which guests won't see"));
+            advise(format_args!("note: {growth}, which guests won't see"));
         }
         return Ok(source);
     }

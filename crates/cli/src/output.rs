@@ -7,11 +7,15 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::Once;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidelock_untrusted::{Escaped, Escaping, NewFile, create_directories, parent_of};
 
 use crate::attendant;
 use crate::error::{Error, Exit, Result};
+
+static IS_QUIET: AtomicBool = AtomicBool::new(false);
 
 /// Gives `write` a buffer for text that goes to stdout.
 pub fn print(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
@@ -95,7 +99,23 @@ pub fn conclude(exit: Exit, text: impl Display) -> Result<Exit> {
     buffered(Stdout, |out| Ok(writeln!(out, "{}", Escaped::lines(text))?)).map(|()| exit)
 }
 
-/// A message for stderr. With that gone, the exit status is all that can be said.
+pub fn set_quiet(is_quiet: bool) {
+    IS_QUIET.store(is_quiet, Relaxed);
+}
+
+pub fn is_quiet() -> bool {
+    IS_QUIET.load(Relaxed)
+}
+
+/// Progress or advice, which `--quiet` leaves out.
+pub fn advise(text: impl Display) {
+    if !is_quiet() {
+        note(text);
+    }
+}
+
+/// A message for stderr that `--quiet` keeps: a failure, a warning, or what the user has asked to see.
+/// With stderr gone, the exit status is all that can be said.
 pub fn note(text: impl Display) {
     attendant::aside(|| writeln!(io::stderr(), "{}", Escaped::message(text)).ok());
 }

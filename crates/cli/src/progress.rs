@@ -10,7 +10,7 @@ use tidelock_sweep::cpu_of_family;
 use tidelock_untrusted::Escaped;
 
 use crate::attendant::QUIET_TIME;
-use crate::output::note;
+use crate::output::{advise, is_quiet};
 
 const LOG_PERIOD: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_millis(200);
@@ -57,7 +57,8 @@ impl Progress {
         let limit = core_time.map_or(String::new(), |time| format!(" of {}", time.as_secs()));
         let mut text = first_text.to_owned();
         let show = move || {
-            let (bar, mut due) = (ProgressBar::new_spinner(), Instant::now() + QUIET_TIME);
+            let bar = if is_quiet() { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
+            let mut due = Instant::now() + QUIET_TIME;
             loop {
                 match received.recv_timeout(TICK) {
                     Ok(news) => text = news,
@@ -71,7 +72,7 @@ impl Progress {
                     bar.set_message(line());
                 } else if Instant::now() >= due {
                     due = Instant::now() + LOG_PERIOD;
-                    note(line());
+                    advise(line());
                 }
             }
         };

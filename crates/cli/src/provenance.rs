@@ -14,7 +14,7 @@ use tidelock_untrusted::private;
 
 use crate::error::Result;
 use crate::original::unchanged_source;
-use crate::output::note;
+use crate::output::advise;
 use crate::sweeping::{StoreAddress, block_on, default_cache};
 
 /// In the user's cache, this holds the path of the scenario file that the user named to make the run.
@@ -185,7 +185,7 @@ pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
         let Some(source) = copied.map(CopiedInputs::into_source).filter(is_whole) else {
             return Err(changed.help(format_args!("if {store} has its files, fetch the run again")));
         };
-        note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
+        advise(format_args!("note: the run's inputs have changed here; taking them from {store}"));
         Ok(source.clone().or(source.confined_to(&recipe.inputs)))
     })
 }

@@ -14,7 +14,7 @@ use tidelock_trace::Run;
 
 use crate::error::{Error, Exit, Result};
 use crate::original::scratch_folder;
-use crate::output::{note, require_vacant};
+use crate::output::{advise, note, require_vacant};
 use crate::progress::{CoreClock, Progress};
 use crate::provenance;
 use crate::variants::Case;
@@ -64,7 +64,7 @@ impl<'a> Shrinking<'a> {
         let run_cost = cost_of(self.case.run.folder()).unwrap_or_default();
         let has_time = core_time.is_none_or(|time| time / MIN_RUNS_FOR_SCREENS >= run_cost);
         if has_time && self.case.suits_screens(self.scratch.path())? {
-            note("note: the candidates are screened, and the result is made exactly");
+            advise("note: the candidates are screened, and the result is made exactly");
             match self.search_with(tries, core_time, true) {
                 Ok(found) if found.stopped_by.is_some() || self.is_confirmed(&found)? => {
                     return Ok(found);
@@ -140,7 +140,7 @@ impl<'a> Shrinking<'a> {
         let folder = tempfile::tempdir_in(self.scratch.path())?.keep().join("small");
         case.run_variant(&small.text(), &folder)?;
         let run = Run::open(&folder)?;
-        note(format_args!(
+        advise(format_args!(
             "seed {} fails in the same way with {} of the {} hosts",
             small.seed,
             small.hosts.len(),

@@ -22,7 +22,7 @@ use tidelock_untrusted::Escaped;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::original::{JUDGE_AGAIN, for_this_build, note_build, require_recorded};
-use crate::output::note;
+use crate::output::advise;
 use crate::own_files::{OwnFiles, SYSTEM_FOLDERS};
 use crate::{attempt, provenance};
 
@@ -36,12 +36,12 @@ const MIN_PACKED_HOSTS: usize = 256;
 #[derive(clap::Args)]
 pub struct Subject {
     /// The folder of a run that failed or was stopped
-    run: PathBuf,
+    pub run: PathBuf,
     /// The failure: its signature, or a part that no other has [default: the earliest]
     #[arg(long, value_name = "TEXT")]
     failure: Option<String>,
     /// Scenarios to try at once [default: one for each processor, or fewer if they are large]
-    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
+    #[arg(long, short, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
     #[command(flatten)]
     checkers: Checkers,
@@ -97,7 +97,7 @@ impl Subject {
         };
         let Some(wanted) = &self.failure else {
             if all.len() > 1 {
-                note(format_args!(
+                advise(format_args!(
                     "note: taking the first of these; see --failure:{}",
                     listed(&all)
                 ));

@@ -220,15 +220,10 @@ impl<'a> Images<'a> {
                 return Ok(saved);
             }
         }
-        self.pull(wanted, pulled, omissions)
+        self.pull(wanted, pulled)
     }
 
-    fn pull(
-        &mut self,
-        wanted: &Wanted,
-        mut pulled: Pulled,
-        omissions: &mut Omissions,
-    ) -> Result<Option<Rc<Candidate>>> {
+    fn pull(&mut self, wanted: &Wanted, mut pulled: Pulled) -> Result<Option<Rc<Candidate>>> {
         let (name, asked) = (&wanted.names[0], self.options.pull);
         let is_withheld = asked.is_none() && wanted.may_hold_secret && !is_users_choice(name);
         let reason = match pulled.fetch(name, asked.unwrap_or(if is_withheld { Pull::Never } else { Pull::Missing })) {

@@ -6,7 +6,6 @@ use std::fmt::Write;
 use std::path::Path;
 use std::sync::Arc;
 
-use serde_json::json;
 use serde_json::value::{RawValue, to_raw_value};
 use tidelock_report::SeedOutcome;
 use tidelock_report::triage::{Novelty, Triage};
@@ -124,12 +123,17 @@ pub fn result_of(history: &History) -> Option<&RunResult> {
     results(&history.state()).first().copied()
 }
 
+/// How the names of its fetched runs begin. The scenario's name may be a stranger's, so this is one plain word.
+pub fn stem_of(sweep: &Sweep) -> String {
+    let name = sweep.definition.file_name();
+    let stem = Path::new(&name).file_stem().unwrap_or_default().to_string_lossy();
+    stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_")
+}
+
 /// The command that looks into it, if it has a trace.
 pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
     let (seed, store) = (history.name.seed, sweep.store.words());
-    let name = sweep.definition.file_name();
-    let stem = Path::new(&name).file_stem().unwrap_or_default().to_string_lossy();
-    let stem = stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+    let stem = stem_of(sweep);
     let fetch = format!("tidelock fetch {store} --seed {seed}");
     match history.state() {
         State::Finished(result) if !history.name.branches.is_empty() => {
@@ -184,6 +188,19 @@ struct FinishedLine<'a> {
     worker: &'a str,
 }
 
+/// Any other seed as JSON.
+#[derive(serde::Serialize)]
+struct UnfinishedLine<'a> {
+    branches: &'a [Branch],
+    cause: Option<String>,
+    digests: Vec<Digest>,
+    seed: u64,
+    seed_text: String,
+    state: String,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    unconfirmed: BTreeSet<&'a String>,
+}
+
 /// A store's findings as JSON, by their signatures.
 pub struct FindingsJson<'a>(BTreeMap<&'a str, Box<RawValue>>);
 
@@ -195,21 +212,26 @@ impl<'a> From<&'a Triage> for FindingsJson<'a> {
 }
 
 /// Only a finished seed has an `outcome`.
-pub fn to_json(history: &History, findings: &FindingsJson<'_>, known: Option<&Known>) -> String {
+pub fn to_json(
+    history: &History,
+    findings: &FindingsJson<'_>,
+    known: Option<&Known>,
+) -> Box<RawValue> {
     let (&RunName { seed, ref branches }, state) = (&history.name, history.state());
     let unconfirmed = history.unconfirmed_failures();
     let State::Finished(result) = state else {
-        let mut line = json!({
-            "seed": seed, "seed_text": seed.to_string(), "branches": branches,
-            "state": status(&state).to_lowercase().replace(' ', "_"),
-            "cause": raw_causes(&state).first(), "digests": digests(&state),
-        });
-        if !unconfirmed.is_empty() {
-            line[UNCONFIRMED] = json!(unconfirmed);
-        }
-        return line.to_string();
+        let line = UnfinishedLine {
+            branches,
+            cause: raw_causes(&state).into_iter().next(),
+            digests: digests(&state),
+            seed,
+            seed_text: seed.to_string(),
+            state: standing_for_scripts(&state).0,
+            unconfirmed,
+        };
+        return to_raw_value(&line).expect("it is plain data");
     };
-    let (outcome, failures) = for_scripts(result);
+    let (outcome, failures) = for_scripts(result.outcome, &result.failures, &result.sometimes);
     let line = FinishedLine {
         branches,
         cause: failures.first(),
@@ -236,20 +258,31 @@ pub fn to_json(history: &History, findings: &FindingsJson<'_>, known: Option<&Kn
         undecided: outcome != result.outcome,
         worker: &result.worker,
     };
-    serde_json::to_string(&line).expect("it is plain data")
+    to_raw_value(&line).expect("it is plain data")
+}
+
+/// Returns a finished seed's `outcome` and `failures`, or else its `state` and no failures.
+pub fn standing_for_scripts(state: &State) -> (String, Vec<String>) {
+    let State::Finished(result) = state else {
+        return (status(state).to_lowercase().replace(' ', "_"), Vec::new());
+    };
+    let (outcome, failures) = for_scripts(result.outcome, &result.failures, &result.sometimes);
+    (outcome.to_string(), failures)
 }
 
 /// Scripts know three outcomes, and a run with a check that was not made is no pass.
-fn for_scripts(result: &RunResult) -> (Outcome, Vec<String>) {
-    match result.outcome {
-        Outcome::Passed | Outcome::Failed | Outcome::Stopped => {
-            (result.outcome, result.failures.clone())
-        }
+pub fn for_scripts(
+    outcome: Outcome,
+    failures: &[String],
+    sometimes: &BTreeMap<String, bool>,
+) -> (Outcome, Vec<String>) {
+    match outcome {
+        Outcome::Passed | Outcome::Failed | Outcome::Stopped => (outcome, failures.to_vec()),
         Outcome::Unchecked | Outcome::Interrupted => {
             (Outcome::Failed, vec!["a check was skipped".into()])
         }
         Outcome::Undecided => {
-            let unmet = result.sometimes.iter().filter(|&(it, met)| !met && is_about_input(it));
+            let unmet = sometimes.iter().filter(|&(it, met)| !met && is_about_input(it));
             (Outcome::Failed, unmet.map(|(claim, _)| Unmet::signature(claim)).collect())
         }
     }

@@ -9,7 +9,7 @@ use crate::Exposure;
 const DOUBT: f64 = 0.05;
 
 /// Failures among independent runs.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Rate {
     pub failures: u64,
     pub runs: u64,
@@ -94,6 +94,17 @@ impl fmt::Display for Rate {
 }
 
 impl Comparison {
+    /// Whether its text says "fixed, or at least rarer".
+    pub fn shows_fix(&self) -> bool {
+        let failures = self.now.failures + self.failed_otherwise + self.undecided + self.lost;
+        let is_rarer = self.before.is_some_and(|before| self.now.chance_if_same_as(before) < DOUBT);
+        failures == 0
+            && is_rarer
+            && self.has_passed
+            && !self.shares_start
+            && self.lack_of_faults().is_none()
+    }
+
     /// Says why trials that have all passed have not met the bug's faults often enough, if they haven't.
     fn lack_of_faults(&self) -> Option<String> {
         let Exposure { before, runs_now } = self.exposure?;
@@ -120,6 +131,7 @@ impl fmt::Display for Comparison {
             (true, true, _) => return write!(f, "not fixed, only rarer: {unchanged}"),
             (true, false, None) => return write!(f, "not fixed"),
             (true, false, _) => return write!(f, "not fixed, and not shown to be any rarer"),
+            _ if self.shows_fix() => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
             _ if self.shares_start => {
                 return write!(f, "not shown: all trials shared one start, so leave out the fork");
             }
@@ -133,10 +145,9 @@ impl fmt::Display for Comparison {
             _ if !has_passed => {
                 writeln!(f, "not shown: the trials did not test all that they must")?
             }
-            (false, true, _) => match self.lack_of_faults() {
-                Some(lack) => writeln!(f, "not shown: {lack}")?,
-                None => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
-            },
+            (false, true, _) => {
+                writeln!(f, "not shown: {}", self.lack_of_faults().unwrap_or_default())?
+            }
             (false, false, None) => writeln!(f, "not shown: the old programs may pass as often")?,
             (false, false, _) => writeln!(f, "not shown, so hunt for longer: {unchanged}")?,
         }

@@ -154,6 +154,20 @@ impl Tally {
         self.totals.rate.runs + self.totals.lost
     }
 
+    /// How many runs had a failure that is looked for.
+    pub fn found(&self) -> u64 {
+        self.totals.rate.failures
+    }
+
+    pub fn spent(&self) -> Duration {
+        self.totals.spent
+    }
+
+    /// It is empty until the hunt has concluded.
+    pub fn unmet(&self) -> &Unmet {
+        &self.totals.unmet
+    }
+
     /// One line.
     pub fn status(&self) -> String {
         let (Rate { failures, runs }, branches) = (self.totals.rate, self.totals.branches);

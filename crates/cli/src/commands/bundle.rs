@@ -6,11 +6,11 @@ use tidelock_trace::Manifest;
 use crate::allocator;
 use crate::error::{Exit, Result};
 use crate::original::{note_build, unchanged_source};
-use crate::output::{conclude, note, require_vacant};
+use crate::output::{advise, conclude, require_vacant};
 use crate::own_files::OwnFiles;
 use crate::provenance;
 
-/// Pack a run's scenario and every file that it read into one file, which replays anywhere
+/// Pack a run's scenario and all that it read into one file, which replays anywhere
 #[derive(clap::Args)]
 #[command(after_help = "\
 The bundle includes any key or secret that a guest read.
@@ -22,7 +22,7 @@ pub struct Bundle {
     /// A run's folder
     run: PathBuf,
     /// The file to make, which must not exist [default: RUN.bundle]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
     #[command(flatten)]
     own_files: OwnFiles,
@@ -49,7 +49,7 @@ impl Bundle {
         self.own_files.admit(&manifest, &places, &inputs)?;
         Bundled::write(&out, &self.run, &manifest, &inputs, &source)?;
         note_build(&manifest);
-        note(format_args!("bundled {} files", inputs.contents().len()));
+        advise(format_args!("bundled {} files", inputs.contents().len()));
         conclude(Exit::Passed, out.display())
     }
 }

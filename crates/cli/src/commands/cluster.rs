@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::fleet::bad_input;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, note};
+use crate::output::{advise, conclude, note};
 use crate::sweeping::until_signal;
 
 const KEEPERS: usize = 3;
@@ -20,7 +20,7 @@ const START_TIMEOUT: Duration = Duration::from_mins(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Start a whole fleet on this machine, each keeper, shelf and worker as a process, until stopped
+/// Run a whole fleet of keepers, shelves and workers on this machine, until stopped
 #[derive(clap::Args)]
 #[command(after_help = "\
 It needs Debian's etcd-server, but no root. It writes FOLDER/fleet.json, and prints
@@ -92,7 +92,7 @@ impl Cluster {
             Exit::Passed,
             format_args!("tidelock sweep SCENARIO --seeds 1..1000 --fleet {plan} --store NAME"),
         )?;
-        note("ready; Ctrl-C stops it all");
+        advise("ready; Ctrl-C stops it all");
         while fleet.servers().any(|server| processes.contains_key(&server)) {
             let node = first_to_end(processes).await;
             processes.remove(&node);

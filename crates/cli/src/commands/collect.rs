@@ -4,6 +4,7 @@ use indicatif::HumanBytes;
 
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
+use crate::sweeping::other_build::option;
 use crate::sweeping::{OtherBuild, StoreAddress, log_warnings};
 
 /// Delete the spare copies of runs that duplicate attempts have left in a sweep's store
@@ -31,7 +32,11 @@ impl Collect {
         log_warnings();
         let freed = self.address.with_sweep(async |sweep| {
             if let Some(age) = self.expire_after {
-                self.other_build.become_version_of(&sweep).await?;
+                let options =
+                    vec![option("expire-after", humantime::format_duration(age).to_string())];
+                self.other_build
+                    .become_version_of(&sweep, "collect", &self.address, options)
+                    .await?;
                 note(format_args!(
                     "the traces of {} runs have expired",
                     sweep.expire(tidelock_runner::version(), age).await?

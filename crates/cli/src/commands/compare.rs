@@ -8,12 +8,12 @@ use tidelock_untrusted::Escaped;
 
 use super::sweep::Progress;
 use crate::error::{Error, Exit, Result};
-use crate::output::{self, note};
+use crate::output::{self, advise, note};
 use crate::sweeping::{SessionOptions, findings, log_warnings, unless_refused, until_interrupted};
 
 const MAX_VARIANTS: usize = 64;
 
-/// Run variants of a scenario with the same seeds, and say which of their measures differ
+/// Run variants of a scenario with the same seeds, and say which measures differ
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each variant is held against the first, and is a sweep in a store of its own, below --store. Stopped and started
@@ -66,7 +66,8 @@ fn confidence(text: &str) -> std::result::Result<f64, &'static str> {
 }
 
 impl Compare {
-    pub fn execute(self) -> Result<Exit> {
+    pub fn execute(mut self) -> Result<Exit> {
+        self.session.default_store(&self.scenario[0], "compare")?;
         if let Some(report) = self.report.as_deref().filter(|&path| path != "-") {
             output::require_vacant(report)?;
         }
@@ -78,7 +79,7 @@ impl Compare {
         log_warnings();
         let (mut variants, mut troubles, mut exit) = (Vec::new(), Vec::new(), Exit::Passed);
         for candidate in &candidates {
-            note(format_args!("{}, in {}", candidate.label, candidate.session.store));
+            advise(format_args!("{}, in {}", candidate.label, candidate.session.store()));
             let Settled { survey, policy, refusal } = until_interrupted(self.sweep(candidate))?;
             let is_unmet = findings::Unmet::of(survey.values(), refusal.is_some()).is_failure();
             let own =
@@ -151,8 +152,7 @@ impl Compare {
                 }
                 let file = (self.scenario.len() > 1).then(|| path.display().to_string());
                 let label = Vec::from_iter(file.iter().chain(varied).map(String::as_str)).join(" ");
-                let mut session = self.session.clone();
-                session.store = store_of(&session.store, candidates.len(), &label);
+                let session = self.session.below(&store_of(candidates.len(), &label))?;
                 let proposal = session.propose(scenario, Choice::of_seeds(&self.seeds))?;
                 candidates.push(Candidate { label, session, proposal });
             }
@@ -202,8 +202,8 @@ fn combinations(settings: &[Setting]) -> Result<Vec<(Vec<Setting>, Vec<String>)>
 }
 
 /// Returns a name that suits a folder, a bucket and a fleet. The number keeps equal labels apart.
-fn store_of(whole: &str, place: usize, label: &str) -> String {
+fn store_of(place: usize, label: &str) -> String {
     let words = label.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     let words = Vec::from_iter(words.filter(|word| !word.is_empty())).join("-");
-    format!("{}/{}-{words:.60}", whole.trim_end_matches('/'), place + 1)
+    format!("{}-{words:.60}", place + 1)
 }

@@ -1,4 +1,3 @@
-use clap::CommandFactory;
 use clap_complete::Shell;
 
 use crate::error::{Exit, Result};
@@ -19,7 +18,7 @@ impl Completions {
         let mut script = Vec::new();
         clap_complete::generate(
             self.shell,
-            &mut crate::Arguments::command(),
+            &mut crate::usage::public_parser(),
             "tidelock",
             &mut script,
         );

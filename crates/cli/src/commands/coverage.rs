@@ -14,7 +14,7 @@ use tidelock_trace::Digest;
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{self, note};
+use crate::output::{self, advise, note};
 use crate::sweeping::{StoreAddress, default_cache, findings};
 use crate::{attempt, original};
 
@@ -40,9 +40,9 @@ pub struct CoverageCommand {
     /// The fleet that holds the sweep, whose name is then given in place of a store
     #[arg(long, value_name = "FLEET.json")]
     fleet: Option<PathBuf>,
-    /// The file to make, which must not exist; - is stdout
+    /// The file to make, which must not exist; - is stdout [default: RUN.info or STORE.info]
     #[arg(long, value_name = "FILE")]
-    lcov: PathBuf,
+    lcov: Option<PathBuf>,
     /// Keep only the source files in this folder; it may be given several times
     #[arg(long, value_name = "FOLDER")]
     source: Vec<PathBuf>,
@@ -50,16 +50,16 @@ pub struct CoverageCommand {
     #[arg(long, value_name = "N")]
     runs: Option<NonZeroUsize>,
     /// The most processors to use [default: all]
-    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
+    #[arg(long, short, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
 }
 
 impl CoverageCommand {
     pub fn execute(self) -> Result<Exit> {
-        if self.lcov != Path::new("-")
-            && (!self.lcov.exists() || self.lcov.is_file() || self.lcov.is_dir())
-        {
-            output::require_vacant(&self.lcov)?;
+        let lcov =
+            self.lcov.clone().unwrap_or_else(|| crate::default_names::after(&self.path, "info"));
+        if lcov != Path::new("-") && (!lcov.exists() || lcov.is_file() || lcov.is_dir()) {
+            output::require_vacant(&lcov)?;
         }
         let mut coverage = match StoreAddress::unless_run(&self.path, self.fleet.clone()) {
             Some(address) => self.of_store(&address)?,
@@ -67,15 +67,18 @@ impl CoverageCommand {
         };
         coverage.warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
         self.choose_sources(&mut coverage)?;
-        output::write_file(&self.lcov, |out| Ok(coverage.write_lcov(out)?))?;
+        output::write_file(&lcov, |out| Ok(coverage.write_lcov(out)?))?;
         let ((reached, lines), files) = (coverage.totals(), coverage.files.len());
         if let absent @ 1.. = coverage.files.keys().filter(|path| !Path::new(path).exists()).count()
         {
-            note(format_args!(
+            advise(format_args!(
                 "note: this machine lacks {absent} of the source files; --source FOLDER keeps only yours"
             ));
         }
-        note(format_args!("{reached} of {lines} lines were reached, in {files} source files"));
+        if self.lcov.is_none() {
+            advise(format_args!("wrote {}", lcov.display()));
+        }
+        advise(format_args!("{reached} of {lines} lines were reached, in {files} source files"));
         Ok(Exit::Passed)
     }
 
@@ -117,7 +120,7 @@ impl CoverageCommand {
         let count_run = &|| {
             let done = done.fetch_add(1, Ordering::Relaxed) + 1;
             if done == all || done.is_multiple_of(all.div_ceil(PROGRESS_NOTES)) {
-                note(format_args!("{done} of {all} runs made again"));
+                advise(format_args!("{done} of {all} runs made again"));
             }
         };
         thread::scope(|scope| {

@@ -7,7 +7,7 @@ use tidelock_trace::{Durability, Outcome};
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::error::{Exit, Result};
-use crate::output::{conclude, note};
+use crate::output::{advise, conclude};
 
 /// Check that this machine can run simulations, or a certain scenario
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ impl Doctor {
         let mut hosts = 1;
         if let Some(path) = &self.scenario {
             let scenario = self.settings.load(path)?;
-            scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+            scenario.notices().iter().for_each(|notice| advise(format_args!("note: {notice}")));
             let attempt = Attempt::new(&scenario, scenario.seed(), source_of(&scenario)?)?;
             hosts = attempt.resolved().world().host_count();
             findings.push((format!("the scenario, with {hosts} hosts"), None));

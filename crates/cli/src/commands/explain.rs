@@ -12,7 +12,7 @@ use tidelock_untrusted::Escaped;
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, note};
+use crate::output::{advise, conclude, note};
 use crate::own_files::OwnFiles;
 use crate::progress::{CoreClock, Progress};
 use crate::provenance;
@@ -122,7 +122,7 @@ impl Explain {
         let mut folders = endings.map(|ending| run.with_added_extension(ending));
         let out =
             folders.find(|folder| folder.symlink_metadata().is_err()).expect("they never end");
-        note(format_args!(
+        advise(format_args!(
             "note: this run is too dear to explain as it is, so it is first shrunk into {}",
             out.display()
         ));

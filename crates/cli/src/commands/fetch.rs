@@ -1,4 +1,5 @@
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 
 use tidelock_runner::{Bundled, Recipe};
 use tidelock_sweep::{ChildProcess, Error, ExpiredRun, PackMode, Runner, Setup, Sweep, Workplace};
@@ -6,9 +7,10 @@ use tidelock_trace::Manifest;
 
 use crate::checkers::Checkers;
 use crate::error::{Exit, Result};
-use crate::output::{conclude, note, require_vacant};
+use crate::output::{advise, conclude, require_vacant};
 use crate::provenance;
-use crate::sweeping::{OtherBuild, StoreAddress, default_cache, log_warnings};
+use crate::sweeping::other_build::option;
+use crate::sweeping::{OtherBuild, StoreAddress, default_cache, findings, log_warnings};
 
 /// Copy one seed's run out of a sweep's store
 #[derive(clap::Args)]
@@ -23,9 +25,9 @@ pub struct Fetch {
     address: StoreAddress,
     #[arg(long, value_name = "N")]
     seed: u64,
-    /// The run's folder, which must not exist
-    #[arg(long, value_name = "RUN")]
-    out: PathBuf,
+    /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
+    #[arg(long, short, value_name = "RUN")]
+    out: Option<PathBuf>,
     /// Which of a seed's runs: a hunt's branches share a seed. The first few characters are enough
     #[arg(long)]
     digest: Option<String>,
@@ -47,22 +49,45 @@ impl Fetch {
     pub fn execute(self) -> Result<Exit> {
         self.bundle.as_deref().map(require_vacant).transpose()?;
         let digest = self.address.with_sweep(async |sweep| {
-            match sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await {
-                Err(Error::Expired(expired)) => self.remake(&sweep, *expired).await?,
+            let out = self.out.clone().unwrap_or_else(|| self.default_out(&sweep));
+            match sweep.fetch(self.seed, self.digest.as_deref(), &out).await {
+                Err(Error::Expired(expired)) => self.remake(&sweep, *expired, &out).await?,
                 fetched => _ = fetched?,
             }
-            let manifest = Manifest::read(&self.out)?;
+            let manifest = Manifest::read(&out)?;
             provenance::note_fetched(&manifest, &self.address);
             if let Some(bundle) = &self.bundle {
                 let inputs = Recipe::inputs_of(&manifest)?;
                 let source =
                     tidelock_sweep::copy_inputs(&sweep, &default_cache()?).await?.into_source();
                 let source = source.only_for(sweep.store.readers());
-                Bundled::write(bundle, &self.out, &manifest, &inputs, &source)?;
+                Bundled::write(bundle, &out, &manifest, &inputs, &source)?;
+            }
+            if self.out.is_none() {
+                advise(format_args!("stored in {}", out.display()));
             }
             Ok(manifest.digest)
         })?;
         conclude(Exit::Passed, format_args!("digest {digest}"))
+    }
+
+    /// A hunt's branches share a seed, so the name has the digest if that was given.
+    fn default_out(&self, sweep: &Sweep) -> PathBuf {
+        let digest = self
+            .digest
+            .iter()
+            .filter(|digest| digest.bytes().all(|digit| digit.is_ascii_hexdigit()));
+        let digest = String::from_iter(digest.map(|digest| format!("-{digest:.12}")));
+        format!("{}-{}{digest}.run", findings::stem_of(sweep), self.seed).into()
+    }
+
+    /// This command's options, as every release understands them. `--allow-build` implies `--allow-guests`.
+    fn plain_options(&self, out: &Path) -> Vec<OsString> {
+        let mut options = vec![option("seed", self.seed.to_string()), option("out", out)];
+        options.extend(self.digest.iter().map(|digest| option("digest", digest)));
+        options.extend(self.bundle.iter().map(|bundle| option("bundle", bundle)));
+        options.extend(self.checkers.allow_checkers.then(|| "--allow-checkers".into()));
+        options
     }
 
     /// Leave for a store's checkers or its build is far more than leave for its guests.
@@ -77,13 +102,18 @@ impl Fetch {
             .help("if you trust them, give --allow-guests"))
     }
 
-    async fn remake(&self, sweep: &Sweep, expired: ExpiredRun) -> Result<()> {
+    async fn remake(&self, sweep: &Sweep, expired: ExpiredRun, out: &Path) -> Result<()> {
         log_warnings();
-        note(format_args!(
+        advise(format_args!(
             "the trace of seed {} has expired, so it must be run again",
             expired.run
         ));
-        self.other_build.become_version_of(sweep).await?;
+        if self.out.is_none() {
+            advise(format_args!("its folder is {}", out.display()));
+        }
+        self.other_build
+            .become_version_of(sweep, "fetch", &self.address, self.plain_options(out))
+            .await?;
         self.checkers.admit(&sweep.definition.text)?;
         self.admit_guests(sweep)?;
         let setup = Setup {
@@ -94,6 +124,6 @@ impl Fetch {
             proposal: None,
             has_peers: false,
         };
-        Ok(Runner::new(sweep, setup).await?.remake(expired, &self.out).await?)
+        Ok(Runner::new(sweep, setup).await?.remake(expired, out).await?)
     }
 }

@@ -2,13 +2,14 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use tidelock_compose::{Imported, Options, Pull, STDIN};
+use tidelock_protocol::lower::exports;
 use tidelock_runner::{Attempt, source_of};
 use tidelock_scenario::Scenario;
 use tidelock_untrusted::parent_of;
 
 use crate::allocator;
 use crate::error::{Error, Exit, Result};
-use crate::output::{note, require_vacant, write_file};
+use crate::output::{advise, note, require_vacant, write_file};
 
 /// Variables, `extends` and replicas let a few lines stand for any amount of text.
 const MAX_MEMORY_BYTES: u64 = 1 << 30;
@@ -27,11 +28,11 @@ pub struct Import {
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// The scenario file, which must not exist
-    #[arg(long, value_name = "SCENARIO", default_value = "scenario.yaml")]
+    #[arg(long, short, value_name = "SCENARIO", default_value = "scenario.yaml")]
     out: PathBuf,
     /// An image's archive or OCI layout, or a folder of those. NAME is a service or an image that it
     /// stands for. It can be given several times
-    #[arg(long = "image", visible_alias = "images", value_name = "[NAME=]PATH")]
+    #[arg(long = "image", value_name = "[NAME=]PATH")]
     images: Vec<String>,
     /// Read variables from this file, and not from .env
     #[arg(long = "env-file", value_name = "FILE")]
@@ -100,9 +101,9 @@ impl Import {
         };
         let Imported { scenario, omissions } = tidelock_compose::import(&options)?;
         omissions.iter().for_each(|line| note(format_args!("not carried over: {line}")));
-        write_file(&self.out, |out| Ok(out.write_all(scenario.as_bytes())?))?;
+        write_file(&self.out, |out| Ok(write!(out, "{}{scenario}", exports::SCENARIO)?))?;
         let out = self.out.display();
-        note(format_args!("wrote {out}"));
+        advise(format_args!("wrote {out}"));
 
         // The file stays even if this fails, since the mistake may be quickest to mend there.
         let scenario = Scenario::load(&self.out)?;
@@ -111,7 +112,7 @@ impl Import {
         let source = source_of(&scenario)?;
         allocator::limit_to(MAX_MEMORY_BYTES);
         Attempt::new(&scenario, scenario.seed(), source)?;
-        note(format_args!(
+        advise(format_args!(
             "Try it, and then add faults and checks:\n  tidelock run {out} --follow"
         ));
         Ok(Exit::Passed)

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 use tidelock_scenario::Date;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{note, require_vacant, write_file};
+use crate::output::{advise, require_vacant, write_file};
 
 const SCENARIO: &str = include_str!("init.yaml");
 
@@ -36,7 +36,7 @@ impl Init {
         }
         let text = SCENARIO.replace("TODAY", &Date::day_of(SystemTime::now()).to_string());
         write_file(&path, |out| Ok(out.write_all(text.as_bytes())?))?;
-        note(format_args!(
+        advise(format_args!(
             "wrote {shown}. Try it, and then put your own programs in:\n  \
              tidelock run {shown} --out first.run\n  \
              tidelock trace output first.run\n  \

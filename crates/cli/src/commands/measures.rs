@@ -6,7 +6,7 @@ use tidelock_sweep::Sweep;
 use tidelock_trace::{Manifest, Measured, Run};
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{note, print};
+use crate::output::{advise, note, print};
 use crate::sweeping::{StoreAddress, findings, log_warnings};
 
 /// Print the percentiles of what a run or a sweep has measured
@@ -73,7 +73,7 @@ impl MeasuresCommand {
 
     async fn rows_of(&self, sweep: &Sweep) -> Result<Vec<Row>> {
         let (requested, (survey, trouble)) = (sweep.requested().await?, sweep.survey().await?);
-        note(findings::totals(findings::with_pending(&survey, &requested)));
+        advise(findings::totals(findings::with_pending(&survey, &requested)));
         if let Some(trouble) = trouble {
             note(format_args!("warning: {trouble}"));
         }

@@ -12,7 +12,7 @@ use tidelock_trace::{Run, show};
 
 use super::trace::style;
 use crate::error::{Error, Exit, Result};
-use crate::output::{self, note};
+use crate::output::{self, advise};
 use crate::{arguments, attempt, original};
 
 #[derive(clap::Args)]
@@ -98,7 +98,7 @@ impl Follow {
             stored_payloads(&run, first..=last)?
         } else {
             let original = original::open(&self.run)?;
-            note(format_args!(
+            advise(format_args!(
                 "note: running all hosts again until {last}, for their packets' data"
             ));
             attempt::watched(last, |watch| replayed_payloads(&original, &run, first..=last, watch))?

@@ -9,7 +9,7 @@ use tidelock_untrusted::Escaped;
 use crate::error::{Error, Exit, Result};
 use crate::sweeping::triage::triage;
 use crate::sweeping::{KnownFailures, StoreAddress, findings, tested};
-use crate::{original, output, provenance};
+use crate::{default_names, original, output, provenance};
 
 /// A few bytes of a store can ask for millions of seeds.
 const MAX_PENDING: usize = 100_000;
@@ -20,7 +20,7 @@ const MAX_PENDING: usize = 100_000;
 The page is one file, and fetches nothing.
 
 Examples:
-  tidelock report run41 --out run41.html
+  tidelock report run41
   tidelock report night.store --known known.yaml --out night.html")]
 pub struct ReportCommand {
     /// A run's folder, or a sweep's store
@@ -29,9 +29,9 @@ pub struct ReportCommand {
     /// The fleet that holds the sweep, whose name is then given in place of a store
     #[arg(long, value_name = "FLEET.json")]
     fleet: Option<PathBuf>,
-    /// The file to make, which must not exist; - is stdout
-    #[arg(long, value_name = "FILE.html")]
-    out: PathBuf,
+    /// The file to make, which must not exist; - is stdout [default: RUN.html or STORE.html]
+    #[arg(long, short, value_name = "FILE.html")]
+    out: Option<PathBuf>,
     /// Begin with this host and its peers, in the lanes, the log and the connections of a run
     #[arg(long, value_name = "HOST")]
     around: Option<String>,
@@ -41,8 +41,9 @@ pub struct ReportCommand {
 
 impl ReportCommand {
     pub fn execute(self) -> Result<Exit> {
+        let file = self.out.clone().unwrap_or_else(|| default_names::after(&self.path, "html"));
         let write = |page: String| {
-            output::write_file(&self.out, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
+            output::write_file(&file, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
         };
         match StoreAddress::unless_run(&self.path, self.fleet) {
             Some(_) if self.around.is_some() => {
@@ -67,6 +68,9 @@ impl ReportCommand {
                 let centre = self.around.map(|name| run.host(&name)).transpose()?;
                 write(tidelock_report::run_report(&run, signature, explanation, centre)?)?;
             }
+        }
+        if self.out.is_none() {
+            output::advise(format_args!("wrote {}", file.display()));
         }
         Ok(Exit::Passed)
     }

@@ -9,7 +9,7 @@ use tidelock_sweep::{History, Policy, State};
 use tidelock_untrusted::Escaped;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{note, print};
+use crate::output::{advise, note, print};
 use crate::sweeping::triage::triage;
 use crate::sweeping::{Junit, KnownFailures, Runs, StoreAddress, findings, log_warnings};
 
@@ -97,7 +97,7 @@ impl Results {
         if known.is_some() && !self.failures {
             triage.comparison().lines().for_each(note);
         }
-        note(findings::totals(findings::with_pending(&survey, &requested)));
+        advise(findings::totals(findings::with_pending(&survey, &requested)));
         let mut exit = Exit::Passed;
         for error in trouble.into_iter().chain(split) {
             exit = Error::from(error).report();

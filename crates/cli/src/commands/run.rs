@@ -11,7 +11,8 @@ use crate::console::Console;
 use crate::error::{Error, Exit, Result};
 use crate::forking::Forking;
 use crate::hints;
-use crate::output::{conclude, create_in_place, note, require_vacant};
+use crate::json::{self, RunResult};
+use crate::output::{advise, conclude, create_in_place, note, require_vacant};
 use crate::run_progress::RunProgress;
 use crate::{attendant, provenance, python};
 
@@ -29,7 +30,7 @@ pub struct Run {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
-    #[arg(long, value_name = "RUN")]
+    #[arg(long, short, value_name = "RUN")]
     out: Option<PathBuf>,
     // Finds what calm seeds don't: three planted races in 13, 60 and 21 of 200 seeds, against none
     // in 1,500 calm runs, and an example's seed costs 1.02 to 1.16 times a calm one. Off because
@@ -66,15 +67,25 @@ pub struct Run {
     #[arg(long = "snapshot", value_name = "TIME", value_parser = crate::arguments::instant)]
     #[arg(conflicts_with_all = ["profile", "perf_symbols"])]
     snapshots: Vec<Instant>,
+    /// Print the result as one JSON object, even if that is an error
+    #[arg(long)]
+    pub json: bool,
     #[command(flatten)]
     pub run_options: RunOptions,
+}
+
+#[derive(serde::Serialize)]
+struct Answer<'a> {
+    #[serde(flatten)]
+    result: RunResult<'a>,
+    out: String,
 }
 
 impl Run {
     pub fn execute(self) -> Result<Exit> {
         let course = Course { chaos: self.chaos, branches: self.branches, fork: None };
         let scenario = self.settings.load(&self.scenario)?.on_course(course)?;
-        scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        scenario.notices().iter().for_each(|notice| advise(format_args!("note: {notice}")));
         self.run_options.start_threads_for(scenario.host_count())?;
         let scenario =
             self.forking.apply_to(scenario, self.run_options.options(Durability::Scratch))?;
@@ -106,7 +117,7 @@ impl Run {
         let on_kept = &|manifest: &Manifest| {
             console.finish();
             let (at, out) = (interrupted_at.get_or_init(|| manifest.ended_ns), out.display());
-            note(format_args!(
+            advise(format_args!(
                 "note: {out} has what was simulated until {at}, for `trace` and `report`"
             ));
             attendant::set_keeping(false);
@@ -125,23 +136,27 @@ impl Run {
             note_snapshots(&finished, &self.snapshots);
         }
         provenance::note_own(&finished.manifest);
-        python::hints(&finished.manifest.inputs).into_iter().for_each(note);
+        python::hints(&finished.manifest.inputs).into_iter().for_each(advise);
         let exit = attempt::summarise(&finished);
         if exit != Exit::Passed && !checker_commands(scenario.text()).is_empty() {
             provenance::note_made(&finished.manifest, &scenario.absolute_path());
         }
         if exit == Exit::Failed {
             let hints = hints::after_failure(&out, &finished.hosts, scenario.folder());
-            hints.into_iter().flatten().chain(hints::syslog_errors(&out)).for_each(note);
+            hints.into_iter().flatten().chain(hints::syslog_errors(&out)).for_each(advise);
         }
-        let out = out.display();
+        let (folder, out) = (json::text_of(&out), out.display());
         match detail {
-            Detail::Full => note(format_args!("stored in {out}")),
+            Detail::Full => advise(format_args!("stored in {out}")),
             Detail::DigestOnly | Detail::DigestAfterAllRecords | Detail::VerdictOnly => {
                 note(format_args!(
                     "not a finished run: {out} has the digest and the output, but no trace"
                 ));
             }
+        }
+        if self.json {
+            let result = RunResult::of(&finished, &scenario.course().branches);
+            return json::conclude(exit, Answer { result, out: folder });
         }
         conclude(exit, format_args!("digest {}", finished.manifest.digest))
     }
@@ -150,13 +165,13 @@ impl Run {
 fn note_snapshots(finished: &Finished, wanted: &[Instant]) {
     finished
         .restored_at
-        .inspect(|at| note(format_args!("note: the run began at its snapshot of {at}")));
+        .inspect(|at| advise(format_args!("note: the run began at its snapshot of {at}")));
     let is_missing =
         |&&at: &&Instant| Some(at) > finished.restored_at && !finished.saved_at.contains(&at);
     let why = finished.snapshot_failure.as_deref().unwrap_or(
         "it is not within the run, another run has saved it, or the cache can't be used",
     );
     for at in wanted.iter().filter(is_missing) {
-        note(format_args!("note: no snapshot was saved at {at}: {why}"));
+        advise(format_args!("note: no snapshot was saved at {at}: {why}"));
     }
 }

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tidelock_runner::Recipe;
 
-use crate::attempt;
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, note};
+use crate::output::{advise, conclude};
 use crate::own_files::OwnFiles;
 use crate::shrinking::{DEFAULT_TRIES, Shrinking};
 use crate::variants::Subject;
+use crate::{attempt, default_names};
 
 /// Turn a failing run into a smaller scenario that fails in the same way
 #[derive(clap::Args)]
@@ -19,14 +19,14 @@ scenario, which runs from any folder, and stores its run. The smallest so far is
 and after Ctrl-C it is printed and stored. Unless --core-time runs out, the result doesn't depend on --jobs.
 
 Examples:
-  tidelock shrink run41 --out small41 > small.yaml
+  tidelock shrink run41 > small.yaml
   tidelock shrink run41 --out small41 --failure 'no write is lost' --core-time 5min")]
 pub struct Shrink {
     #[command(flatten)]
     subject: Subject,
-    /// The folder for the smaller scenario's run, which must not exist
-    #[arg(long, value_name = "RUN2")]
-    out: PathBuf,
+    /// The folder for the smaller scenario's run, which must not exist [default: RUN.small]
+    #[arg(long, short, value_name = "RUN2")]
+    out: Option<PathBuf>,
     /// Stop after trying this many
     #[arg(long, value_name = "N", default_value_t = NonZeroUsize::new(DEFAULT_TRIES).expect("it is not 0"))]
     tries: NonZeroUsize,
@@ -39,23 +39,24 @@ pub struct Shrink {
 
 impl Shrink {
     pub fn execute(self) -> Result<Exit> {
-        Shrinking::make_room(&self.out)?;
+        let folder = self.out.unwrap_or_else(|| default_names::after(&self.subject.run, "small"));
+        Shrinking::make_room(&folder)?;
         let case = self.subject.open()?;
         case.admit_files(self.own_files)?;
-        let shrinking = Shrinking::new(&case, &self.out)?;
+        let shrinking = Shrinking::new(&case, &folder)?;
         let found = shrinking.search(self.tries.get(), self.core_time)?;
         let text = found.shrunk.scenario.trim_end();
         if found.stopped_by.is_some() {
             conclude(Exit::NoResult, text)?;
             let best_file = shrinking.best_file.display();
-            note(format_args!("the smallest so far is in {best_file}; storing its run"));
+            advise(format_args!("the smallest so far is in {best_file}; storing its run"));
         }
         attempt::summarise(&shrinking.store(&found)?);
-        note(format_args!("from {}", found.shrunk.from));
-        note(format_args!("to   {}", found.shrunk.to));
-        found.remarks.iter().for_each(note);
-        let (out, stored) = (self.out.display(), Recipe::scenario_in(&self.out));
-        note(format_args!("stored in {out}; the scenario is {}", stored.display()));
+        advise(format_args!("from {}", found.shrunk.from));
+        advise(format_args!("to   {}", found.shrunk.to));
+        found.remarks.iter().for_each(advise);
+        let (out, stored) = (folder.display(), Recipe::scenario_in(&folder));
+        advise(format_args!("stored in {out}; the scenario is {}", stored.display()));
         match &found.stopped_by {
             None => conclude(Exit::Passed, text),
             Some(error) => {

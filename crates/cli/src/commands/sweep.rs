@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use tidelock_hunt::Known;
 use tidelock_scenario::Course;
 use tidelock_sweep::{
@@ -13,7 +13,9 @@ use tidelock_sweep::{
 use tokio::sync::watch;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, note};
+use crate::json;
+use crate::output::{advise, conclude, is_quiet};
+use crate::sweeping::answer::{self, Cancellation, Results, SweepAnswer};
 use crate::sweeping::triage::triage;
 use crate::sweeping::{
     Junit, KnownFailures, Runs, Session, SessionOptions, VARIABLES, findings, log_warnings,
@@ -75,6 +77,9 @@ pub struct Sweep {
     /// Call off what detached sweeps have ordered for this store. Its results stay
     #[arg(long, requires = "fleet", conflicts_with_all = ["scenario", "seeds", "detach", "retry", "verify", "junit", "known"])]
     cancel: bool,
+    /// Print the result as one JSON object, even if that is an error
+    #[arg(long)]
+    pub json: bool,
 }
 
 /// A seed takes some 200 bytes of memory, and a stranger's store can ask for millions with one empty file.
@@ -85,7 +90,7 @@ Stopped at any moment and started again, it goes on where it was. Exits with 1 i
 gave two digests, else with 3 if one was stopped, and else with 4 if one is left without a result.
 
 Examples:
-  tidelock sweep relay.yaml --seeds 1..2000 --store relay.store --stop-at-first-failure
+  tidelock sweep relay.yaml --seeds 1..2000 --stop-at-first-failure
   tidelock sweep relay.yaml --seeds 1..2000 --store relay --fleet fleet.json";
 
 fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
@@ -95,7 +100,10 @@ fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
 }
 
 impl Sweep {
-    pub fn execute(self) -> Result<Exit> {
+    pub fn execute(mut self) -> Result<Exit> {
+        if let Some(scenario) = &self.scenario {
+            self.session.default_store(scenario, "sweep")?;
+        }
         self.junit.make_room()?;
         let known = self.known.read(&self.session.address())?;
         let proposal = self.scenario.as_deref().map(|path| self.propose(path)).transpose()?;
@@ -106,15 +114,23 @@ impl Sweep {
     fn propose(&self, path: &Path) -> Result<Proposal> {
         let course = Course { chaos: self.chaos, ..Course::default() };
         let scenario = self.known.apply_to(self.settings.load(path)?)?.on_course(course)?;
-        scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        scenario.notices().iter().for_each(|notice| advise(format_args!("note: {notice}")));
         let seeds = self.seeds.as_ref().expect("a scenario requires them");
         self.session.propose(scenario, Choice::of_seeds(seeds))
     }
 
     async fn sweep(&self, proposal: Option<&Proposal>, known: Option<Known>) -> Result<Exit> {
         let session = self.session.open(proposal, self.verify).await?;
+        let store = self.session.store();
         if self.cancel {
             let orders = session.sweep.withdraw(|_| true).await?;
+            if self.json {
+                let state = answer::Progress::Cancelled;
+                return json::conclude(
+                    Exit::Passed,
+                    Cancellation { store, state, withdrawn_orders: orders },
+                );
+            }
             return conclude(Exit::Passed, format_args!("{orders} orders withdrawn"));
         }
         if self.verify {
@@ -129,6 +145,14 @@ impl Sweep {
         };
         if self.detach {
             submitter.submit(&mut watcher).await?;
+            if self.json {
+                let runs: Runs<'_> = &|| Box::new(submitter.histories());
+                let triage = &Default::default();
+                return json::conclude(
+                    Exit::Passed,
+                    SweepAnswer::queued(store, Results { runs, triage, known: None }),
+                );
+            }
             let totals = findings::totals(submitter.histories());
             return conclude(Exit::Passed, format_args!("queued; {totals}"));
         }
@@ -144,14 +168,27 @@ impl Sweep {
         )
         .into();
         let runs: Runs<'_> = &|| Box::new(survey.values());
-        let triage =
-            triage(&session.sweep, runs, refusal.is_some(), known.as_ref(), self.junit.is_wanted())
-                .await;
+        let triage = triage(
+            &session.sweep,
+            runs,
+            refusal.is_some(),
+            known.as_ref(),
+            self.junit.is_wanted() || self.json,
+        )
+        .await;
         let summary =
             findings::summary(&session.sweep, survey, policy, &unmet, &triage.comparison());
         let problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
         self.junit.write(&session.sweep, runs, policy, &problems, &triage)?;
-        conclude(unless_refused(exit, refusal), summary)
+        let exit = unless_refused(exit, refusal);
+        if self.json {
+            let results = Results { runs, triage: &triage, known: known.as_ref() };
+            return json::conclude(
+                exit,
+                SweepAnswer::ended(store, results, exit, &unmet, &problems),
+            );
+        }
+        conclude(exit, summary)
     }
 
     fn policy(&self) -> Policy {
@@ -174,11 +211,11 @@ impl Sweep {
         };
         if seeds.is_empty() {
             let help = "give --seeds; or, if a hunt made this store, go on with `tidelock hunt`";
-            let problem = format_args!("no seeds have been asked of {}", self.session.store);
+            let problem = format_args!("no seeds have been asked of {}", self.session.store());
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
         if self.seeds.is_none() && seeds.len() > MAX_UNNAMED_SEEDS {
-            let problem = format_args!("{} asks for {} seeds", self.session.store, seeds.len());
+            let problem = format_args!("{} asks for {} seeds", self.session.store(), seeds.len());
             let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
@@ -189,7 +226,7 @@ impl Sweep {
             submitter.retry_set_aside().await?;
         }
         if submitter.histories().any(|history| !matches!(history.state(), State::Pending)) {
-            note(format_args!("resuming: {}", findings::totals(submitter.histories())));
+            advise(format_args!("resuming: {}", findings::totals(submitter.histories())));
         }
         Ok(submitter)
     }
@@ -208,7 +245,7 @@ async fn report(bar: ProgressBar, bottleneck: watch::Receiver<Option<Bottleneck>
         }
         if bar.is_hidden() {
             let (done, all) = (bar.position(), bar.length().unwrap_or_default());
-            note(format_args!("{done} of {all} seeds{}{}", bar.message(), bar.prefix()));
+            advise(format_args!("{done} of {all} seeds{}{}", bar.message(), bar.prefix()));
         }
     }
 }
@@ -242,7 +279,10 @@ impl Progress {
         let style = ProgressStyle::with_template(
             "{wide_bar} {pos} of {len} seeds{msg}, {eta} left{prefix}",
         );
-        let bar = ProgressBar::new(seeds as u64).with_style(style.expect("the template is valid"));
+        let target =
+            if is_quiet() { ProgressDrawTarget::hidden() } else { ProgressDrawTarget::stderr() };
+        let bar = ProgressBar::with_draw_target(Some(seeds as u64), target)
+            .with_style(style.expect("the template is valid"));
         bar.enable_steady_tick(Duration::from_millis(200));
         let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
         Self { bar, failures: 0, causes: BTreeSet::new() }
@@ -255,7 +295,7 @@ impl Progress {
             findings::causes(&state).into_iter().filter(|it| self.causes.insert(it.clone()))
         {
             let status = findings::status(&state);
-            bar.suspend(|| note(format_args!("seed {} {status}: {cause}", history.name)));
+            bar.suspend(|| advise(format_args!("seed {} {status}: {cause}", history.name)));
         }
         if history.has_failed() {
             self.failures += 1;

@@ -128,7 +128,7 @@ enum View {
         #[command(flatten)]
         calls: Calls,
         /// Write here and not to stdout
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, short, value_name = "FILE")]
         out: Option<PathBuf>,
     },
 }

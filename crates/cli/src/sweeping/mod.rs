@@ -1,11 +1,12 @@
 //! What the commands for sweeps share: the runtime, a worker's options, and how seeds are shown.
 
 mod address;
+pub mod answer;
 mod junit;
 pub mod known;
 #[cfg(feature = "fleet")]
 pub mod metrics;
-mod other_build;
+pub mod other_build;
 mod session;
 pub mod triage;
 
@@ -43,7 +44,7 @@ const REPAIR_ADVICE: &str = "`tidelock sweep SCENARIO --verify` repairs what can
 pub struct WorkerOptions {
     /// The most seeds to run at once on this machine, and without --workers the most processors to use
     /// [default: all]
-    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
+    #[arg(long, short, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
     /// Threads that run the hosts of each seed [default: one, or more if processors would be idle]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]

@@ -13,13 +13,17 @@ use tidelock_sweep::{
 use super::{StoreAddress, WorkerOptions, default_cache};
 use crate::error::Result;
 use crate::forking::Forking;
-use crate::provenance;
+use crate::output::advise;
+use crate::{default_names, provenance};
 
 #[derive(Clone, clap::Args)]
 pub struct SessionOptions {
-    /// A folder, s3://BUCKET/PREFIX, or with --fleet a name for the sweep
-    #[arg(long, value_name = "DIR|s3://…|NAME")]
-    pub store: String,
+    /// A folder, s3://BUCKET/PREFIX, or with --fleet a name for the sweep [default: SCENARIO-COMMAND.store, or
+    /// on a fleet USER/SCENARIO-COMMAND]
+    #[arg(long, value_name = "DIR|s3://…|NAME", required_unless_present = "scenario")]
+    store: Option<String>,
+    #[arg(skip)]
+    has_default_store: bool,
     /// Have this fleet's workers make the runs, and its shelves keep them
     #[arg(long, value_name = "FLEET.json")]
     fleet: Option<PathBuf>,
@@ -78,13 +82,40 @@ struct Remote {
 }
 
 impl SessionOptions {
+    /// Names the store after the `scenario` and the `kind` of sweep, unless the user has named it.
+    pub fn default_store(&mut self, scenario: &Path, kind: &str) -> Result<()> {
+        if self.store.is_none() {
+            let remote = self.fleet.as_deref().map(|plan| self.remote(plan)).transpose()?;
+            let user = remote.map(|remote| remote.placement.user);
+            self.store = Some(default_names::store(scenario, kind, user.as_deref()));
+            self.has_default_store = true;
+        }
+        Ok(())
+    }
+
+    pub fn store(&self) -> &str {
+        self.store.as_deref().expect("a command has --store, or a scenario for its default")
+    }
+
+    /// The same options for the store with this `name` below their own.
+    pub fn below(&self, name: &str) -> Result<Self> {
+        if self.has_default_store && self.fleet.is_none() {
+            default_names::folder_of_stores(self.store().as_ref())?;
+        }
+        let store = Some(format!("{}/{name}", self.store().trim_end_matches('/')));
+        Ok(Self { store, has_default_store: false, ..self.clone() })
+    }
+
     pub fn address(&self) -> StoreAddress {
-        StoreAddress { store: self.store.clone(), fleet: self.fleet.clone() }
+        StoreAddress { store: self.store().into(), fleet: self.fleet.clone() }
     }
 
     pub fn propose(&self, scenario: Scenario, choice: Choice) -> Result<Proposal> {
         if self.fleet.is_none() {
-            Sweep::make_way_for_store(&self.store)?;
+            Sweep::make_way_for_store(self.store())?;
+        }
+        if self.has_default_store {
+            advise(format_args!("the store is {}", self.store()));
         }
         let workers = Some(self.worker.jobs().min(scenario.host_count()).max(1));
         let options = Options { workers, pack_mode: self.worker.pack_mode(), ..Options::default() };

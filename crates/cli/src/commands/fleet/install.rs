@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::bad_input;
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, note};
+use crate::output::{advise, conclude};
 use crate::sweeping::until_interrupted;
 
 /// The units name these two.
@@ -172,7 +172,7 @@ async fn may_restart(plan: &Plan) -> Result<bool> {
 }
 
 async fn until_serving(plan: &Plan) -> Result<()> {
-    note(format_args!("waiting until {} serves again", plan.member));
+    advise(format_args!("waiting until {} serves again", plan.member));
     let give_up = Instant::now() + RETURN_PATIENCE;
     while absent_keepers(plan).await?.contains(&plan.member.name) {
         if Instant::now() > give_up {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::status::Overview;
 use super::{bad_input, unanswered};
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, note};
+use crate::output::{advise, conclude, note};
 use crate::sweeping::until_interrupted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -123,7 +123,7 @@ async fn until_done(
     let mut noted_at = Instant::now();
     while let Some(left) = what_is_left().await.map_err(unanswered)? {
         if noted_at.elapsed() >= NOTE_INTERVAL {
-            note(left);
+            advise(left);
             noted_at = Instant::now();
         }
         sleep(POLL_INTERVAL).await;

@@ -15,7 +15,7 @@ use tidelock_trace::{Durability, Manifest, Outcome};
 
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::advise;
 use crate::{attempt, original, provenance};
 
 /// The old programs get this share of the core time, on top of it.
@@ -40,8 +40,10 @@ pub fn read(run: &Path) -> Result<(Recipe, Regex)> {
         );
     }
     if manifest.format != tidelock_trace::FORMAT {
-        note("note: an earlier release made this run, so its signatures may match no failure now");
-        note(format_args!("help: {}", original::JUDGE_AGAIN));
+        advise(
+            "note: an earlier release made this run, so its signatures may match no failure now",
+        );
+        advise(format_args!("help: {}", original::JUDGE_AGAIN));
     }
     let pattern = Regex::new(&format!("^(?:{})$", signatures.join("|")));
     Ok((recipe, pattern.map_err(|error| Error::new(Exit::BadInput, error))?))
@@ -60,8 +62,8 @@ impl Trials<'_> {
     pub fn measure(&self) -> Result<Option<Baseline>> {
         const ACTIVITY: &str = "measuring how often the old programs fail";
         let Ok(original) = original::open_for_other_seeds(self.run) else {
-            note("note: the run's programs are gone, so their rate of failure can't be measured");
-            note("help: give --like a run that was fetched from a store, or a bundle");
+            advise("note: the run's programs are gone, so their rate of failure can't be measured");
+            advise("help: give --like a run that was fetched from a store, or a bundle");
             return Ok(None);
         };
         let is_own = provenance::was_made_by_user(original.manifest(), &original.recipe);
@@ -73,7 +75,7 @@ impl Trials<'_> {
         let (chaos, mut scenario) = (recipe.scenario.course().chaos, recipe.scenario);
         checkers.apply_to(&mut scenario);
 
-        note(ACTIVITY);
+        advise(ACTIVITY);
         let heeding = crate::attendant::heed();
         heeding.show(ACTIVITY.into());
         let is_interrupted = attempt::interruption()?;
@@ -103,7 +105,7 @@ impl Trials<'_> {
                 Ok(finished) => (finished.manifest, finished.hosts),
                 Err(error) if is_interrupted.load(Ordering::Relaxed) => return Err(error.into()),
                 Err(error) => {
-                    note(format_args!("note: the old programs can't be run further: {error}"));
+                    advise(format_args!("note: the old programs can't be run further: {error}"));
                     break;
                 }
             };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{FreshSeeds, Goal, Known, Like, Search, Strategy, Tally, budget};
+use tidelock_hunt::{FreshSeeds, Goal, Known, Like, Rate, Search, Strategy, Tally, budget};
 use tidelock_report::triage::Triage;
 use tidelock_scenario::{Course, Scenario, stops_at_first_failure};
 use tidelock_sweep::{History, Policy, Proposal, Settled, Submitter, Sweep};
@@ -17,7 +17,9 @@ use tidelock_sweep::{History, Policy, Proposal, Settled, Submitter, Sweep};
 use self::before::Trials;
 use self::shrink_new::Shrinker;
 use crate::error::{Exit, Result};
-use crate::output::{conclude, note};
+use crate::json;
+use crate::output::{advise, conclude};
+use crate::sweeping::answer::{Results, SweepAnswer};
 use crate::sweeping::triage::triage;
 use crate::sweeping::{
     Junit, KnownFailures, SessionOptions, VARIABLES, log_warnings, unless_refused,
@@ -76,9 +78,9 @@ pub struct Hunt {
     /// Of the search. Its fresh seeds are those after N million
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// Changes nothing: a hunt has chaos in any case
+    /// Print the result as one JSON object, even if that is an error
     #[arg(long)]
-    chaos: bool,
+    pub json: bool,
 }
 
 const EXAMPLES: &str = "\
@@ -86,7 +88,7 @@ It stops at the first failure, and exits with 1. Stopped at any moment and start
 where it was.
 
 Examples:
-  tidelock hunt db.yaml --store db.store --core-time 1h
+  tidelock hunt db.yaml --core-time 1h
   tidelock hunt db.yaml --store night.store --core-time 8h --keep-going --known known.yaml
   tidelock hunt db.yaml --like db-41.run --store fixed.store";
 
@@ -107,12 +109,38 @@ struct Ended {
     problems: Vec<String>,
 }
 
+#[derive(serde::Serialize)]
+struct Answer<'a> {
+    #[serde(flatten)]
+    sweep: SweepAnswer<'a>,
+    /// How many runs had a failure that was looked for.
+    found: u64,
+    /// What has been spent of `--core-time`.
+    cpu_total_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fix: Option<Fix>,
+}
+
+/// What `--like` has shown.
+#[derive(serde::Serialize)]
+struct Fix {
+    /// The failure is gone, or at least rarer.
+    fixed: bool,
+    before: Option<Rate>,
+    now: Rate,
+    /// It is `None` if some of the store's runs were left out.
+    text: Option<String>,
+}
+
 impl Hunt {
-    pub fn execute(self) -> Result<Exit> {
+    pub fn execute(mut self) -> Result<Exit> {
+        // Mended programs can't join the store of the hunt that found their bug.
+        self.session
+            .default_store(&self.scenario, if self.like.is_some() { "like" } else { "hunt" })?;
         self.junit.make_room()?;
         let known = self.known.read(&self.session.address())?.unwrap_or_default();
         let scenario = self.known.apply_to(self.settings.load(&self.scenario)?)?;
-        scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        scenario.notices().iter().for_each(|notice| advise(format_args!("note: {notice}")));
         log_warnings();
         match &self.like {
             Some(run) => self.check_fix(scenario, run, known),
@@ -125,7 +153,7 @@ impl Hunt {
         let goal = self.goal(self.until.clone(), 1, known);
         let search = Search::new(self.seed, goal.runs, scenario.end_of_branching(), self.branches);
         if self.branches {
-            note(KEEPS_GENERATORS);
+            advise(KEEPS_GENERATORS);
         }
         let path = scenario.absolute_path();
         let to_shrink = self
@@ -141,6 +169,9 @@ impl Hunt {
                 .shrink_new(&mut ended.triage, self.time_for_shrinking())?;
         }
         self.write_junit(&ended)?;
+        if self.json {
+            return self.answer(&ended, None);
+        }
         let Ended { exit, tally, triage, .. } = ended;
         let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");
         conclude(
@@ -164,12 +195,12 @@ impl Hunt {
         // A shrunk run has its strikes as faults, so how often it fails says nothing of this scenario.
         let is_same_test = recipe.scenario.is_same_test_as(&scenario);
         if !is_same_test {
-            note(
+            advise(
                 "note: the run's scenario has other hosts, faults or settings, so no rates are compared",
             );
-            note("help: give --like a run of this scenario, such as the one that was shrunk");
+            advise("help: give --like a run of this scenario, such as the one that was shrunk");
         } else if recipe.scenario.text() != scenario.text() {
-            note(
+            advise(
                 "note: the scenario's text differs from the run's, which may itself change the rate",
             );
         }
@@ -186,6 +217,18 @@ impl Hunt {
 
         let ended = until_interrupted(self.hunt(&proposal, goal, like))?;
         self.write_junit(&ended)?;
+        if self.json {
+            let comparison = ended.tally.compared_with(before.as_ref(), ended.exit == Exit::Passed);
+            let (before, now, text) = (comparison.before, comparison.now, comparison.to_string());
+            let is_whole = !ended.tally.is_partial;
+            let fix = Fix {
+                fixed: is_whole && comparison.shows_fix(),
+                before,
+                now,
+                text: is_whole.then_some(text),
+            };
+            return self.answer(&ended, Some(fix));
+        }
         let Ended { exit, tally, triage, .. } = ended;
         let mut text = match tally.is_partial {
             true => format!(
@@ -203,6 +246,18 @@ impl Hunt {
             text += "\nbut runs failed in other ways, which may be the same bug";
         }
         conclude(exit, text)
+    }
+
+    fn answer(&self, ended: &Ended, fix: Option<Fix>) -> Result<Exit> {
+        let Ended { exit, tally, triage, runs, problems, .. } = ended;
+        let known = self.known.is_given().then_some(&tally.goal.known);
+        let results = Results { runs: &|| Box::new(runs.iter().cloned()), triage, known };
+        let sweep =
+            SweepAnswer::ended(self.session.store(), results, *exit, tally.unmet(), problems);
+        json::conclude(
+            *exit,
+            Answer { sweep, found: tally.found(), cpu_total_s: tally.spent().as_secs_f64(), fix },
+        )
     }
 
     fn time_for_shrinking(&self) -> Duration {
@@ -244,12 +299,12 @@ impl Hunt {
     async fn hunt(&self, proposal: &Proposal, goal: Goal, how: Box<dyn Strategy>) -> Result<Ended> {
         let session = self.session.open(Some(proposal), false).await?;
         let (sweep, workers) = (&session.sweep, session.workers().await?);
-        let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone(), note));
+        let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone(), advise));
         let local_runner = session.runner().await?;
         let mut submitter =
             Submitter::guided(sweep, workers, local_runner, self.policy(), &tally).await?;
         if tally.borrow().runs() > 0 {
-            note(format_args!("resuming: {}", tally.borrow().status()));
+            advise(format_args!("resuming: {}", tally.borrow().status()));
         }
         let meter = tally.borrow_mut().begin();
         let overspending =
@@ -257,9 +312,9 @@ impl Hunt {
         let exploring = submitter.explore(&tally, self.session.worker.jobs());
         tokio::select! {
             done = exploring => done?,
-            () = meter.run_out() => note(USED_UP),
+            () = meter.run_out() => advise(USED_UP),
             () = overspending => {
-                note(USED_UP);
+                advise(USED_UP);
                 submitter.withdraw(true).await;
             }
             never = report(&tally) => match never {},
@@ -270,7 +325,7 @@ impl Hunt {
         let (runs, problems) =
             (tally.runs_in(&survey), Vec::from_iter(refusal.iter().map(ToString::to_string)));
         let known = self.known.is_given().then_some(&tally.goal.known);
-        let is_detailed = self.junit.is_wanted() || self.shrink.is_some();
+        let is_detailed = self.junit.is_wanted() || self.shrink.is_some() || self.json;
         let all = &|| Box::new(runs.iter().cloned()) as _;
         let triage = triage(sweep, all, tally.is_partial, known, is_detailed).await;
         let exit = unless_refused(tally.conclude(&runs).into(), refusal);
@@ -281,6 +336,6 @@ impl Hunt {
 async fn report(tally: &RefCell<Tally>) -> Infallible {
     loop {
         tokio::time::sleep(STATUS_PERIOD).await;
-        note(tally.borrow().status());
+        advise(tally.borrow().status());
     }
 }

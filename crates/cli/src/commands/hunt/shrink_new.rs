@@ -12,7 +12,7 @@ use tidelock_untrusted::Escaped;
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::{advise, note};
 use crate::progress::CoreClock;
 use crate::shrinking::{DEFAULT_TRIES, Shrinking};
 use crate::sweeping::{StoreAddress, block_on};
@@ -49,10 +49,10 @@ impl Shrinker<'_> {
                 (core_time.saturating_sub(clock.now()), Escaped::field(&finding.signature));
             let least = Duration::from_secs_f64(run.cpu_s * LEAST_RUNS);
             if left < least {
-                note(format_args!("note: too little core time is left to shrink {signature}"));
+                advise(format_args!("note: too little core time is left to shrink {signature}"));
                 continue;
             }
-            note(format_args!("shrinking seed {}: {signature}", run.seed));
+            advise(format_args!("shrinking seed {}: {signature}", run.seed));
             match self.shrink(run, &finding.signature, (left / still_due).max(least)) {
                 Ok(shrunk) => finding.shrunk = Some(shrunk),
                 Err(error) => {

@@ -184,8 +184,8 @@ fn an_old_rerun_does_not_confirm_files_that_have_changed() {
 #[test]
 fn an_old_junit_file_goes_though_the_scenario_is_refused() {
     let bench = Bench::default();
-    for command in ["sweep --seeds 1", "hunt --runs 1"] {
-        let command = format!("{command} s.yaml --chaos --store store --junit results.xml");
+    for command in ["sweep --seeds 1 --chaos", "hunt --runs 1"] {
+        let command = format!("{command} s.yaml --store store --junit results.xml");
         bench.write("s.yaml", alone("/bin/true", ""));
         bench.tidelock(&command).expect(0);
         bench.write("s.yaml", "hosts: 7");

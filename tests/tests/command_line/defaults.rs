@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidelock_tests::imports::with_input;
 use tidelock_tests::{Bench, execute};
 
 use crate::bench_with;
@@ -96,4 +97,16 @@ fn nothing_is_put_inside_the_run_that_it_is_made_from() {
     execute(bench.command(["report", ".."]).current_dir(bench.path("run/hosts"))).expect(0);
     assert!(bench.path("run.html").is_file());
     bench.tidelock("verify run").expect(0);
+}
+
+#[test]
+fn guests_do_not_see_an_imported_scenario() {
+    let bench =
+        with_input("services: { a: { image: tools, command: [ls, /v], volumes: ['.:/v'] } }");
+    bench.tidelock("import input.yaml").expect(0).says("wrote scenario.yaml");
+    bench.tidelock("run scenario.yaml -o before").expect(0);
+    bench.tidelock("import input.yaml").expect(2).says("scenario.yaml already exists");
+    bench.tidelock("import input.yaml -o other.yaml").expect(0);
+    bench.tidelock("run scenario.yaml -o after").expect(0).says(&bench.digest("before"));
+    assert!(bench.output("after", "a", "stdout").contains("input.yaml"));
 }

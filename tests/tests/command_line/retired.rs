@@ -53,6 +53,7 @@ fn a_stored_run_with_such_keys_replays_and_shrinks() {
         let text = String::from_utf8(bytes).unwrap();
         if text.contains(names[0].0) { edited(&text, &names).into() } else { text.into() }
     });
+    bench.copy("run", "old");
     run.write_folder(&bench.path("old"));
 
     bench.tidelock("verify old").expect(0);

@@ -1,6 +1,6 @@
 # Two nights, triaged from the report
 
-An independent test followed `docs/nightly.md` with a register in Go: a primary, a backup and a client, under chaos, 100 runs a night at 0.45 core-s each. The tester planted the bug, so this was not blind.
+An independent test followed [the manual](../docs/ci.md#known-failures) with a register in Go: a primary, a backup and a client, under chaos, 100 runs a night at 0.45 core-s each. The tester planted the bug, so this was not blind.
 
 The first night found the design's stale reads, and `known add` listed its three signatures. The second night's build had its lines moved, and wrote to a nil map if its log had one of some lengths at a restart.
 The hunt exited with 1. The two anomalies were `ongoing`, by the file and by the store alike. The page, JUnit and `results --json` agreed.

@@ -17,7 +17,7 @@ Nor can the run be kept for when F differs, which would spare the usual resumpti
 
 **Ways round it.** Leave out the scenario, and nothing is compared or repeated. Or keep the cache, as the machine that began the sweep does.
 
-**Settled** as a limit, which [the manual](../../docs/sweeps.md#stopping-and-going-on) and the promises state. The ledger changes nothing here: whoever can write a store can write its facts.
+**Settled** as a limit, which [the manual](../../docs/sweeps.md#on-one-machine) and the promises state. The ledger changes nothing here: whoever can write a store can write its facts.
 
 **Test.** `a_sweep_runs_the_seed_of_a_layer_once_on_each_machine` in `tests/tests/stores.rs` bounds it: once on a new machine, and never without the scenario.
 

@@ -103,12 +103,12 @@ fn a_first_run_goes_as_it_is_shown() {
 
 #[test]
 fn measures_and_comparisons_go_as_they_are_shown() {
-    follow_in_an_empty_folder(&page("docs/measures.md"));
+    follow_in_an_empty_folder(&section("docs/population.md", "Measures"));
 }
 
 #[test]
 fn nightly_hunts_go_as_they_are_shown() {
-    follow_in_an_empty_folder(&page("docs/nightly.md"));
+    follow_in_an_empty_folder(&section("docs/ci.md", "Known failures"));
 }
 
 #[test]
@@ -127,6 +127,8 @@ fn your_own_system_loses_a_write_until_it_is_fixed() {
 
 #[test]
 fn the_tutorial_leads_to_the_guilty_line() {
+    // The page copies Driftnet's programs, so they must be built.
+    binary("driftnet-relay");
     follow(&page("docs/tutorial.md"), &Bench::default(), root());
 }
 
@@ -134,7 +136,7 @@ fn the_tutorial_leads_to_the_guilty_line() {
 fn the_recipe_for_ci_keeps_a_failure_that_replays() {
     let bench = Bench::default();
     bench.write("simulation/scenario.yaml", alone("false", ""));
-    let page = page("docs/ci.md");
+    let page = section("docs/ci.md", "In any other CI");
     // These two commands find the failure.
     let page = page.replace("hunt.store --runs 200", "hunt.store --runs 200 # exits with 1");
     let page = page.replace("--store sweep.store", "--store sweep.store # exits with 1");

@@ -1,4 +1,9 @@
 //! Finds each image: where the user says, beside the imported file, in a local engine or in a registry.
+//!
+//! An archive is recognised by the name that is stored in it, with its registry. Failing that, its file's name counts:
+//! `SERVICE.tar`, or for `redis:7` also `redis.tar`, `redis-7.tar` or the layout `redis/`, unless its image has another tag.
+//! No digest is checked there. If two files would do, the user must choose. An image that has a pin, or any under
+//! `--pull always`, is sought neither beside the file nor in an engine.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;

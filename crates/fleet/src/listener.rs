@@ -1,4 +1,6 @@
 //! Accepts connections over mutual TLS, and tells the routes who is calling.
+//!
+//! Connections that have shown no certificate get 10 s, and at most half of the server's descriptors.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

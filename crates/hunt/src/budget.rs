@@ -1,5 +1,9 @@
 //! How many more runs a hunt may choose. It stops choosing early enough for all that it has chosen to end,
 //! since a run that must be dropped leaves the hunt with no pass.
+//!
+//! The budget covers all CPU, storing and wasted runs included. Until a run has ended, one starts for each 10 min of it.
+//! Runs are dropped at 5% or 1 s over, whichever is more. On a fleet, a job that is under way counts once it has taken 10 s,
+//! and twice the usual time.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,7 @@
 //! Reads from a store what shows each failure: its text, and the lines and faults that came last before it.
+//!
+//! It reads five runs for each of the first 200 signatures, however large the store is. An example has 15 lines of the failing host,
+//! 15 of the others, and 15 faults, without short delays. Beyond 64 hosts it has only the failing host's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -6,6 +6,10 @@
 //!
 //! A race that has only been narrowed may need another kind of strike than the one that first showed
 //! it. So every other trial has the chaos of its own seed, even if the run had none.
+//!
+//! The trials stop after 20 failures with the run's signatures. The old programs' rate is unknown if they are gone, or if the two
+//! scenarios differ in more than programs, arguments, variables and files. A trial that gave no result, left a check undecided or
+//! failed in another way counts against a fix.
 
 use tidelock_protocol::Instant;
 use tidelock_runner::{Moment, Recipe};

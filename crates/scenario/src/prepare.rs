@@ -2,6 +2,9 @@
 //!
 //! They become a scenario of their own, in which one host runs them in turn. Whoever runs that gives its
 //! files back to [`Scenario::resolve_with`]. So the files depend only on the commands, their inputs and the seed.
+//!
+//! That host has the `image`, `user`, `groups`, `accounts`, `execution`, `absent` and `allow` of `host_option_defaults`.
+//! The files are cached, and a replay, a bundle or a fleet's worker makes the same ones again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

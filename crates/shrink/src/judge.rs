@@ -4,6 +4,11 @@
 //! and any client fails to finish. So such a step also needs a **control**: the same hosts with no
 //! faults, on a seed for which the whole scenario is free of the failure, must fail in no new way.
 //! If there is no such seed, the failing host must not notice the step at all.
+//!
+//! *The same way* means the signature, and for a process also the innermost frames, the line of source, the last command and the
+//! last line of output, leaving out words with digits. No step may add a new kind of failure before the one that is kept.
+//! A control can't miss a host that is needed only during a fault, such as the third of three replicas. So while a fault strikes a host
+//! that uses the network, its group stays, unless that fault is a delay which a correct program waits out.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,5 +1,17 @@
 //! What to try, and in which order. Trials end just after the failure, which makes them cheap. A
 //! correct program would fail in so little time, so the result gets an end of its own, last of all.
+//!
+//! A real cluster mostly fails because of the last few things that chaos did. So the last one, two, four and eight of those
+//! are tried first, by themselves, as early as they could have come. These steps then repeat until none gains anything:
+//!
+//! | step | what it changes |
+//! |---|---|
+//! | thinning | random parts of the faults are tried, also under other seeds |
+//! | time | all faults move earlier, but none out of its `at` or `between` |
+//! | kinds | all delays are left out, and then each kind of fault |
+//! | faults, hosts | all are left out, then each half, each quarter, and so on |
+//! | pairs | a fault during a stall takes that stall's place, and two stalls in a row become one |
+//! | each fault | fewer hosts, fewer changes to a link, a shorter time, whole seconds; a range of times in place of `nth` |
 
 use std::ops::Range;
 use std::sync::Arc;

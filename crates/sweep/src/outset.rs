@@ -2,6 +2,12 @@
 //!
 //! Only bytes tell a `touch` from a rebuild, so the files in the scenario's own folders are listed at the outset, and
 //! hashed as far as that is cheap. The less is known of a file, the less it takes to count as changed.
+//!
+//! | where the file is | it has changed if |
+//! |---|---|
+//! | among the first 4,096 files and 128 MiB of the scenario's folders | its bytes differ |
+//! | among their first 100,000 entries, or elsewhere on the machine | its times differ, unless a link from elsewhere explains that |
+//! | deeper in those folders | its times differ at all |
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, Metadata};

@@ -4,6 +4,9 @@
 //! Any other seed, the first and a sample are made again exactly, and only such a run is ever stored. A screen's
 //! failures go into the ledger first, since that run may give no result, or be cut off. If the two
 //! disagree, the ledger gets a [`Disagreement`], and the worker screens no more. `submitter/screens.rs` does the rest.
+//!
+//! In place, `rdrand`, `xgetbv` and `rcpps` show the real machine, as they do to Java's `Math.log`. So generated code is translated
+//! after all if the processor can't trap `cpuid`, if a host is counted, or if a process computes for seconds without moving data.
 
 use std::sync::atomic::Ordering::Relaxed;
 

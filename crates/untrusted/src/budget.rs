@@ -4,6 +4,13 @@
 //! would have to allow for the largest real run, so the limit is a ratio instead: whoever wants us
 //! to hold more has to send more. Our own writers pad what compresses better than that ratio, so
 //! nothing that Tidelock wrote is ever refused.
+//!
+//! A manifest, a table or a file may unpack to 1 MiB and 128 times its stored size. An image, or a run in a store, may unpack to
+//! 1 GiB and 128 times. There are a few exceptions:
+//!
+//! - A run's inputs may have 64 GiB of holes, or more if it was made here. Other zeros count an eighth.
+//! - A store may ask for millions of seeds, which takes up to 300 MB. A scenario's million hosts take 250 MB.
+//! - `trace scenario`, `trace history` and `bundle` give up beyond 1 GiB and 128 times the trace, and `import` beyond 1 GiB.
 
 use std::fs::File;
 use std::io::{self, Read};

@@ -81,6 +81,27 @@ fn every_page_is_in_the_summary() {
     assert!(missing.is_empty(), "add these to {SUMMARY}: {missing:?}");
 }
 
+/// Counts as `wc -w` does.
+fn words(text: &str) -> usize {
+    text.split_whitespace().count()
+}
+
+#[test]
+fn the_manual_keeps_to_its_length() {
+    let is_generated = |text: &str| text.contains("<!-- Written by `cargo xtask docs`");
+    let manual = pages().filter(|(page, text)| page.starts_with("docs") && !is_generated(text));
+    let counts = BTreeMap::from_iter(manual.map(|(page, text)| (page, words(&text))));
+    assert!(counts.contains_key(Path::new("docs/scenario.md")), "only {counts:?} were counted");
+    let total: usize = counts.values().sum();
+    assert!(total <= 40_000, "the manual has {total} words: {counts:#?}");
+}
+
+#[test]
+fn the_readme_keeps_to_its_length() {
+    let count = words(&fs::read_to_string(root().join("README.md")).unwrap());
+    assert!(count <= 700, "the README has {count} words");
+}
+
 #[test]
 fn every_whole_scenario_parses() {
     let mut count = 0;

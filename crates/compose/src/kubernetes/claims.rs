@@ -1,4 +1,6 @@
 //! PersistentVolumeClaims: whether a pod's are there, and how much each may hold.
+//!
+//! A claim's size is its request, or that of the largest PersistentVolume that it could be bound to.
 
 use std::collections::BTreeMap;
 

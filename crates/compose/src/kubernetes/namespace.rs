@@ -1,4 +1,7 @@
 //! Helm installs what names no namespace into that of the release, which its output doesn't state.
+//!
+//! So such an object gets the namespace that the chart's workloads and Services name, unless the chart seeks
+//! such a Service or account in `default`. If the two parts don't refer to each other, the user must say.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,6 @@
 //! NetworkPolicies, as the ports of each workload that another may connect to.
+//!
+//! To an `ipBlock`, pods and the name server are in 10.244.0.0/16, and the name server is also 10.96.0.10.
 
 use std::net::Ipv4Addr;
 

@@ -1,4 +1,7 @@
 //! A container's probes and its hooks, with the kubelet's defaults filled in.
+//!
+//! As for the kubelet, a probe's `$(VAR)` knows only a `value` in `env`, and a redirect to the pod's own address is followed.
+//! A redirect to HTTPS needs curl in the image, or it stops the run with `UnsupportedProbe`.
 
 use serde_json::{Value, json};
 use tidelock_protocol::world::container::curl_words;

@@ -15,6 +15,8 @@
 //! so a run needs no machine that lives longer than the run itself.
 //!
 //! The dispatcher [rules](rule), from the records that workers leave.
+//!
+//! A run is set aside after three failures, or with three more deaths against it than for it, or after 100 deaths in all.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,4 +1,6 @@
 //! Goes round and round all copies, sweep by sweep, and marks those whose turn it is to be looked at.
+//!
+//! For each shelf, 50 sizes are checked and 16 MB are read in a second. A copy's turn to be read comes once a day at most.
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;

@@ -7,6 +7,8 @@
 //! - It has no head, and is an input: a mirror that a dead keeper has left.
 //! - Each of its runs is in a blob that the ledger knows, with the same digest and failures, and enough copies of that have just
 //!   been read. The ledger gets the order to delete it only if it has still not heard of the stray by then.
+//!
+//! So a stray stays if it is the only trace of some run, or if its head is damaged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

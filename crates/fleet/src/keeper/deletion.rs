@@ -1,4 +1,7 @@
 //! How a keeper commits the deletion of a store, and which deletions and retentions it takes back from receipts.
+//!
+//! A request for runs and a deletion that race have one winner. The retention goes by a time that most keepers' clocks have reached,
+//! and deletes nothing while a journal is skipped. All keepers must know deletions, so they are refused while an older one answers.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

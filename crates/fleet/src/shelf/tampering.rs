@@ -1,5 +1,8 @@
 //! Notices when anybody but the shelf deletes, moves, replaces or changes a copy. No audit could look at every copy
 //! before each answer, so the shelf says when what was seen of them no longer holds.
+//!
+//! Nothing watches a bucket, or a file system that another machine could change, such as NFS. There `fleet status` waits until every
+//! size has been checked again, and `results` and `sweep` ask for the size of each of their blobs.
 
 use std::collections::HashSet;
 use std::io;

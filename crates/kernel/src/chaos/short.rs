@@ -2,6 +2,11 @@
 //!
 //! A strike that the scenario lists is set off at a call site, but counts only if the call then has
 //! more to move than the strike allows. So it is recorded at the transfer, where chaos draws its own.
+//!
+//! Chaos ends a read between two segments or, from another host, anywhere after 48 bytes, as with the least MSS. It never does
+//! so if the program could know better: after `FIONREAD`, `MSG_PEEK`, `TCP_INQ` or the peer's FIN. A write keeps at least a segment
+//! unless earlier bytes are unsent. It also fills Linux's least buffer or half of the program's own `SO_SNDBUF`, and the room that
+//! polling or `SIOCOUTQ` has promised.
 
 use core::ops::Range;
 

@@ -3,6 +3,9 @@
 //! The services that the version changes are asked to end, and none of them starts again until all
 //! have. Only then is the version installed, so an old program never meets a new image. Whatever else
 //! ends them meanwhile, such as a power cut, only hastens that.
+//!
+//! An upgrade waits for a finished step that it runs again, but not for one that has never finished, such as a workload.
+//! It passes over a process that has been shut down, but some process of some host must run the new version.
 
 use tidelock_protocol::world::HostFault;
 

@@ -1,4 +1,9 @@
 //! Whether a host has looked at something in its copy of a shared volume that the volume itself would not have had.
+//!
+//! A copy gets new folders, empty files, owners, modes, mount points and the sizes of appends after one latency, so sharers start
+//! 17 ms apart. Contents come in views. A view leaves out a path that two services have changed, sockets, pipes, hard links,
+//! extended attributes, mapped files, and what exceeds 128 MiB for a host or 4 GiB of reading files again. What a power cut,
+//! a wipe or damage takes from one copy is a change that the others miss.
 
 use std::collections::{BTreeMap, BTreeSet};
 

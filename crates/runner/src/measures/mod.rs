@@ -1,4 +1,13 @@
 //! Takes the scenario's measures from a run's records. Each host's are read once, for all measures, and in parallel.
+//!
+//! A span begins at the first line with its id, and each host ends it once. What gives no sample is counted apart:
+//!
+//! | as | when |
+//! |---|---|
+//! | `away` | the host was crashed, killed, absent or shut down in the time that the sample may take. A pause is none of those |
+//! | `missed` | the host was up, and never ended the span, took longer than `within`, or had no such metric |
+//! | `cut_off` | the run ended too soon to tell. A span may take `within`, or else as long as the slowest sample |
+//! | `unreadable`, `repeated` | a value was no number; a line began a span whose id was in use |
 
 mod checks;
 mod downtime;

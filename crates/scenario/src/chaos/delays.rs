@@ -1,5 +1,10 @@
 //! The rules for delays, which any machine may inflict on a correct program. Every seed has every
 //! kind, each with a scale, a rate and victims of its own. `journal/chaos.md` has the figures.
+//!
+//! A host's delays form a *row* until it has rested for as long as they took, and no row is longer than `longest_delay`.
+//! So a host is delayed for at most half of the time. Each kind strikes a host 32 times, and after that at most once for 100 of its
+//! calls (25 for a short transfer), so an idle host costs nothing. A thread that makes 48 idle calls in a row while a sibling is
+//! stalled is taken to be waiting for it, and stalls with it.
 
 use std::ops::Range;
 

@@ -11,6 +11,9 @@
 //! the round before it ends, so it strikes before the previous victims have caught up. A failure that
 //! *flaps* comes and goes many times in its round. A victim may also have a *second* fault, which
 //! overlaps its failure and has a beginning and an end of its own.
+//!
+//! The hosts that share an `at_most` also share 192 restarts in a run, though each gets at least 24. A host may have a quarter
+//! of its restarts at once, and earns the rest evenly while chaos lasts.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -2,6 +2,8 @@
 //!
 //! It is written among the `faults`, but is none: a document keeps it apart, and each host's plan has its
 //! own absences. Each stay has a stream of its own, which depends only on the seed, the host's name and its number.
+//!
+//! A new identity takes the next of four other addresses, and so does the host's own router.
 
 use std::collections::BTreeSet;
 use std::fmt;

@@ -2,6 +2,8 @@
 //!
 //! The router takes the host's address, and gives the host a private one. If the host draws `none`, the two
 //! keep what they have, and the router stands idle. So no other host's id or address depends on the draw.
+//!
+//! The private address is in 10.0.0.0/8. The router is never its host's bottleneck, and a `partition` at a time takes it along.
 
 use std::collections::BTreeSet;
 use std::fmt;

@@ -3,6 +3,17 @@
 //! Readers see only today's records. So far the formats encode calls, packets and the world's links
 //! alike, and differ in their events. `N.json` describes the types of format N: `cargo xtask sample`
 //! wrote it from the code of its day, and [`events`] reads old events by it.
+//!
+//! | format | what was new |
+//! |---|---|
+//! | 4 | services' states and the writers of output; zeros in `hosts/` are counted and not hashed |
+//! | 5 | the records of the verdict's contract |
+//! | 6 | full disks, the threads that wrote a report, and kept files that are stored once |
+//! | 7 | shared starts, orders and the new faults |
+//! | 8 | containers' probes and shared volumes, the files that a host left unchanged, and more evidence of what struck |
+//! | 9 | the changes that hosts repeat in a shared volume, and replays that keep an older format's faults |
+//! | 10 | the facts of each end, text of unlisted files and of buffers, the start's date, hard links, branches' random numbers, and a failure's line of source |
+//! | 11 | measures, churn, edges with a bandwidth, tunnels' packets, roaming, test commands, views of shared volumes, and more faults |
 
 mod events;
 mod types;

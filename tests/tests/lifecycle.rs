@@ -549,8 +549,8 @@ fn a_restart_policy_hides_no_failed_assertion() {
         let bench = Bench::default();
         bench.write("app.py", program);
         let mut host = retrying_host([shell("python3 /scenario/app.py; exit $?", keys)]);
-        host["allow"] =
-            may_crash.iter().map(|name| json!({ "program": name, "crash": true })).collect();
+        let entries = may_crash.iter().map(|name| json!({ "program": name, "crash": true }));
+        host["allow"].as_array_mut().unwrap().extend(entries);
         let scenario = json!({ "general": { "stop_time": 5 }, "hosts": { "a": host } });
         bench.run(&scenario.to_string(), "run", "")
     };

@@ -14,6 +14,8 @@ use crate::error::{Exit, Result};
 use crate::output;
 use crate::sweeping::findings;
 
+pub const COMMANDS: [&str; 5] = ["run", "sweep", "hunt", "replay", "verify"];
+
 /// Whether the command's object is still to be printed.
 static IS_OWED: AtomicBool = AtomicBool::new(false);
 

@@ -134,18 +134,6 @@ impl Command {
         })
     }
 
-    /// Whether it must print an object even if it ends with an error.
-    fn answers_in_json(&self) -> bool {
-        match self {
-            Self::Run(command) => command.json,
-            Self::Sweep(command) => command.json,
-            Self::Hunt(command) => command.json,
-            Self::Replay(command) => command.json,
-            Self::Verify(command) => command.json,
-            _ => false,
-        }
-    }
-
     fn execute(self) -> Result<Exit> {
         match self {
             Self::Init(command) => command.execute(),
@@ -216,13 +204,13 @@ pub fn main(build: &'static Build) -> ! {
     allocator::never_purge();
     // A write past `ulimit -f` then fails like any other. This can fail only for another signal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).ok();
+    if usage::asks_for_answer() {
+        json::promise_answer();
+    }
     let parsed =
         usage::parser().try_get_matches().and_then(|found| Arguments::from_arg_matches(&found));
     let Arguments { command, quiet } = parsed.unwrap_or_else(|error| usage::refuse(error));
     output::set_quiet(quiet);
-    if command.answers_in_json() {
-        json::promise_answer();
-    }
     let started =
         start_threads(&command).and_then(|()| command.activity().map_or(Ok(()), attendant::start));
     let ended = started.and_then(|()| command.execute());

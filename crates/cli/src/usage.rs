@@ -4,9 +4,9 @@ use anstyle::Style;
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Command, CommandFactory};
 
-use crate::Arguments;
 use crate::error::{Error, Exit};
 use crate::output::note;
+use crate::{Arguments, json};
 
 const GROUPS: [(&str, &[&str]); 7] = [
     ("Start", &["init", "import", "doctor"]),
@@ -56,12 +56,27 @@ pub fn public_parser() -> Command {
         .subcommands(commands.cloned())
 }
 
+/// Whether the command must print a JSON object. That is known even of a line that can't be parsed.
+pub fn asks_for_answer() -> bool {
+    let words = words();
+    command_in(&words).is_some_and(|command| json::COMMANDS.contains(&command))
+        && words.iter().take_while(|&word| word != "--").any(|word| word == "--json")
+}
+
+fn words() -> Vec<String> {
+    std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect()
+}
+
+/// No option before the command takes a value.
+fn command_in(words: &[String]) -> Option<&str> {
+    words.iter().map(String::as_str).find(|word| !word.starts_with('-'))
+}
+
 /// Prints `error`, which may be the help that was asked for, and exits.
 pub fn refuse(mut error: clap::Error) -> ! {
-    let words =
-        Vec::from_iter(std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()));
+    let words = words();
     if let Some(retired) = retired_option(&error, &words) {
-        std::process::exit(retired.report() as i32);
+        std::process::exit(retired.conclude() as i32);
     }
     drop_hidden_suggestions(&mut error);
     // The parser quotes what it can't place, which may be an address with a password in it.
@@ -71,6 +86,10 @@ pub fn refuse(mut error: clap::Error) -> ! {
         let value = secret.split_once('=').filter(|_| secret.starts_with('-'));
         message = message.replace(value.map_or(&*secret, |(_, value)| value), "…@");
     }
+    if error.use_stderr() {
+        let first_part = message.split("\n\n").next().unwrap_or_default();
+        json::conclude_with_error(Exit::BadInput, first_part.trim_start_matches("error: "), None);
+    }
     if !error.use_stderr() || message == error.to_string() {
         error.exit();
     }
@@ -79,10 +98,10 @@ pub fn refuse(mut error: clap::Error) -> ! {
 }
 
 fn retired_option(error: &clap::Error, words: &[String]) -> Option<Error> {
-    let command = words.iter().find(|word| !word.starts_with('-'))?;
+    let command = command_in(words)?;
     let unknown = error.get(ContextKind::InvalidArg)?.to_string();
     let is_meant = |(owner, option, _): &(&str, &str, &str)| {
-        error.kind() == ErrorKind::UnknownArgument && command == owner && unknown == *option
+        error.kind() == ErrorKind::UnknownArgument && command == *owner && unknown == *option
     };
     let (command, option, help) = RETIRED.into_iter().find(is_meant)?;
     let problem = format_args!("`{command} {option}` is gone since 0.11.0");

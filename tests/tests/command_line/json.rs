@@ -148,7 +148,15 @@ fn verify_lists_what_it_has_checked_and_every_problem() {
 #[test]
 fn an_error_is_an_object_too() {
     let bench = Bench::default();
-    for command in ["run no", "sweep no --seeds 1", "hunt no", "replay no", "verify no"] {
+    for command in [
+        "run no",
+        "sweep no --seeds 1",
+        "hunt no",
+        "replay no",
+        "verify no",
+        "-q run s.yaml --seed x",
+        "hunt s.yaml --chaos",
+    ] {
         let ended = bench.tidelock(&format!("{command} --json"));
         let said = ended.stderr.clone();
         assert!(said.contains(object(ended, 2)["error"].as_str().unwrap()), "{said}");
@@ -156,7 +164,13 @@ fn an_error_is_an_object_too() {
 }
 
 #[test]
-fn so_is_an_interruption() {
+fn a_password_is_in_no_answer() {
+    let refusal = answer(&Bench::default(), "verify run s3://ann:sesame@bucket", 2);
+    assert_eq!(refusal["error"], "unexpected argument '…@bucket' found");
+}
+
+#[test]
+fn an_interruption_is_an_error() {
     let bench = hooked_bench("/bin/echo", "hello");
     for command in ["run s.yaml", "sweep s.yaml --seeds 1", "hunt s.yaml -j 1"] {
         let gate = bench.path(".tidelock-gate");

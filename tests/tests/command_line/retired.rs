@@ -1,5 +1,8 @@
 //! Options and keys of earlier releases.
 
+use std::fs;
+
+use tidelock_ledger::{Body, Fact, Hash, Journal};
 use tidelock_tests::forgery::Members;
 use tidelock_tests::{Bench, edited};
 
@@ -63,4 +66,28 @@ fn a_stored_run_with_such_keys_replays_and_shrinks() {
     bench.run(&small, "small", "").expect(1).says("{ program: bash, crash: true } in `allow`");
     let signatures = |run: &str| bench.json(&format!("{run}/manifest.json"))["signature"].clone();
     assert_eq!(signatures("small"), signatures("old"));
+}
+
+#[test]
+fn a_store_with_such_keys_resumes() {
+    let bench = Bench::default();
+    bench.write("s.yaml", SCENARIO.replace("KEYS", ALLOW).replace("exit 1", "exit 0"));
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    // This is what the store was before its first result, while those keys were accepted.
+    bench.copy("store", "old");
+    let store = bench.store("old");
+    let definition =
+        fs::read_to_string(bench.path(format!("old/inputs/{}", store.sweep()))).unwrap();
+    let definition = edited(&definition, &[(ALLOW, &OLD_KEYS.replace('\n', "\\n"))]);
+    fs::write(store.input(&definition), &definition).unwrap();
+    let (sweep, bodies) =
+        (Hash::of(definition.as_bytes()), store.facts().into_iter().map(|fact| fact.body));
+    let kept = bodies
+        .enumerate()
+        .filter(|(place, body)| *place == 0 || matches!(body, Body::Inputs { .. }));
+    let records = Vec::from_iter(kept.map(|(_, body)| Fact::of_sweep(sweep, body).encode()));
+    fs::write(store.journal(), Journal::encode(&records)).unwrap();
+
+    let resumed = bench.tidelock("sweep --store old --seeds 1").expect(0).says("1 passed");
+    resumed.says("allowed once: \"bash\" in `may_crash` of db");
 }

@@ -42,7 +42,7 @@ pub struct Replay {
     host: Option<String>,
     /// Print the result as one JSON object, even if that is an error
     #[arg(long)]
-    pub json: bool,
+    json: bool,
     #[command(flatten)]
     checkers: Checkers,
     #[command(flatten)]

@@ -69,7 +69,7 @@ pub struct Run {
     snapshots: Vec<Instant>,
     /// Print the result as one JSON object, even if that is an error
     #[arg(long)]
-    pub json: bool,
+    json: bool,
     #[command(flatten)]
     pub run_options: RunOptions,
 }

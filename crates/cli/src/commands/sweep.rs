@@ -79,7 +79,7 @@ pub struct Sweep {
     cancel: bool,
     /// Print the result as one JSON object, even if that is an error
     #[arg(long)]
-    pub json: bool,
+    json: bool,
 }
 
 /// A seed takes some 200 bytes of memory, and a stranger's store can ask for millions with one empty file.

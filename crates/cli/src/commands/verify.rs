@@ -27,7 +27,7 @@ pub struct Verify {
     fleet: Option<PathBuf>,
     /// Print the result as one JSON object, even if that is an error
     #[arg(long)]
-    pub json: bool,
+    json: bool,
 }
 
 #[derive(serde::Serialize)]

@@ -80,7 +80,7 @@ pub struct Hunt {
     seed: u64,
     /// Print the result as one JSON object, even if that is an error
     #[arg(long)]
-    pub json: bool,
+    json: bool,
 }
 
 const EXAMPLES: &str = "\

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidelock_inputs::Listing;
+use tidelock_store::shared_reruns::Cover;
 use tokio::time::Instant;
 
 use super::crowding::Limits;
@@ -136,8 +137,18 @@ impl Agenda {
         let is_free = !self.waiting.contains(run);
         self.fold.read(run, |history| {
             let is_wanted = order != REPAIRS || history.is_lost() && self.was_ordered(run);
-            history.need(&self.lanes[&order].terms.policy).filter(|_| is_free && is_wanted)
+            let need = history.need(&self.lanes[&order].terms.policy);
+            need.filter(|_| is_free && is_wanted && self.cover_of(order, history) != Cover::Made)
         })
+    }
+
+    /// What the lower runs of `order` do for the rerun that `history` asks for.
+    pub fn cover_of(&self, order: OrderId, history: &History) -> Cover {
+        let lane = &self.lanes[&order];
+        if !lane.terms.shares_reruns {
+            return Cover::Lacking;
+        }
+        self.fold.lock().survey.cover_of(history, &lane.terms.policy, |run| lane.includes(run))
     }
 
     fn was_ordered(&self, run: &RunName) -> bool {

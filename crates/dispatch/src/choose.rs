@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelock_inputs::Hash;
 use tidelock_ledger::Fact;
+use tidelock_store::shared_reruns::Cover;
 use tokio::time::Instant;
 
 use super::Assignment;
@@ -156,6 +157,9 @@ impl Agenda {
 
     fn pick(&self, order: OrderId, run: &RunName, since: Instant, asker: &Asker) -> Pick {
         let Some(need) = self.need(order, run) else { return Pick::Drop };
+        if need == Need::Rerun && self.cover_of(order, &self.history(run)) == Cover::Promised {
+            return Pick::Leave;
+        }
         let may_wait = asker.now < since + asker.terms.policy.lease;
         let is_left = |job: &Job| {
             job.purpose == Purpose::Rerun && may_wait && leaves_rerun(&self.history(run), asker)

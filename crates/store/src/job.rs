@@ -53,6 +53,9 @@ pub struct Terms {
     /// Whether the keepers withdraw it once its submitter has been silent for a few leases.
     #[serde(default)]
     pub ends_with_submitter: bool,
+    /// Whether its reruns may be [shared](crate::shared_reruns). An earlier release's submitter waits for every one.
+    #[serde(default)]
+    pub shares_reruns: bool,
 }
 
 /// The Tidelock that must make a sweep's runs.

@@ -45,6 +45,7 @@ mod reading;
 pub mod receipt;
 mod scrub;
 mod seeds;
+pub mod shared_reruns;
 pub mod store;
 mod survey;
 pub mod sweep;

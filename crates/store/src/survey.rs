@@ -5,7 +5,7 @@
 //! read a row is to write its numbers into its pattern, which takes no allocation unless the last reader still
 //! holds that. Any history that doesn't read back the same is kept whole.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
 
@@ -30,6 +30,7 @@ pub struct Survey {
     patterns: Table<u64, Mutex<Arc<History>>>,
     workers: Table<String, String>,
     blobs: Table<Hash, BlobRuns>,
+    rerun_wishes: BTreeSet<RunName>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -115,6 +116,11 @@ impl Survey {
         self.row(&seed.into()).map(|row| self.read(row)).into_iter().chain(whole)
     }
 
+    /// The failing runs for which a worker has asked for a rerun.
+    pub fn rerun_wishes(&self) -> &BTreeSet<RunName> {
+        &self.rerun_wishes
+    }
+
     pub fn has_expired_runs(&self) -> bool {
         self.blobs.values.iter().any(|blob| blob.keeping == Keeping::Expired)
     }
@@ -122,6 +128,7 @@ impl Survey {
     pub fn retain(&mut self, is_kept: impl Fn(&RunName) -> bool) {
         self.pages.values_mut().for_each(|rows| rows.retain(|row| is_kept(&row.seed.into())));
         self.whole.retain(|run, _| is_kept(run));
+        self.rerun_wishes.retain(is_kept);
     }
 
     /// Makes `run` pending, unless more is known of it.
@@ -134,13 +141,15 @@ impl Survey {
     /// Changes the run's history, which is empty if there was none.
     pub fn update(&mut self, run: RunName, change: impl FnOnce(&mut History)) {
         if let Some(history) = self.whole.get_mut(&run) {
-            return change(Arc::make_mut(history));
+            change(Arc::make_mut(history));
+            return self.rerun_wishes.extend(history.wishes_rerun_of_failure().then_some(run));
         }
         let mut history = match self.row(&run) {
             Some(row) => History::clone(&self.read(row)),
             None => History::of(run.clone()),
         };
         change(&mut history);
+        self.rerun_wishes.extend(history.wishes_rerun_of_failure().then(|| run.clone()));
         let row = self.make_row(&history).filter(|row| *self.read(row) == history);
         if run.branches.is_empty() {
             let rows = self.pages.entry(page_of(run.seed)).or_default();

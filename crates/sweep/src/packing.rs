@@ -105,7 +105,8 @@ impl Packing {
     }
 
     /// Whether a first run with these failures must be made again, unpacked. Summaries show the lowest
-    /// seed of each kind, so it is the lowest that counts, in whatever order they end.
+    /// seed of each kind, so it is the lowest that counts, in whatever order they end. The dispatcher
+    /// [weighs](tidelock_store::shared_reruns) this against the wishes of other workers.
     pub fn wants_rerun(&self, seed: u64, failures: &[String]) -> bool {
         let mut checked = self.checked.lock().unwrap_or_else(PoisonError::into_inner);
         let is_lowest =

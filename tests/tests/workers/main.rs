@@ -7,6 +7,7 @@ mod hunts;
 mod leaving;
 mod neighbours;
 mod recovery;
+mod reruns;
 mod rig;
 mod rollbacks;
 mod stale;

@@ -427,6 +427,7 @@ impl Submitter {
         watcher: &mut Watcher<'_>,
     ) -> Result<()> {
         runs.extend(std::iter::from_fn(|| self.news.try_recv().ok()).flatten());
+        runs.extend(self.covered_by(&runs));
         for run in runs {
             if self.outstanding.contains(&run) {
                 self.review(&run, watcher).await?;
@@ -440,7 +441,10 @@ impl Submitter {
         let mut history = self.feed.fold.history(run);
         self.heed_screen_of(&history);
         let can_go_on = !history.is_waiting() || self.supply(&mut history).await?;
-        if can_go_on && history.need(&self.policy).is_some() {
+        if can_go_on
+            && history.need(&self.policy).is_some()
+            && !self.is_covered(&history, &self.policy)
+        {
             self.unchecked.extend(awaits_second_run(&history).then(|| run.clone()));
             // A hunt orders little until it has seen one run, so it doesn't wait for that run's rerun.
             if self.asked.is_none()

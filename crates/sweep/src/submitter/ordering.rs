@@ -160,6 +160,7 @@ impl Submitter {
             job_runs,
             priority,
             ends_with_submitter,
+            shares_reruns: true,
         }
     }
 
@@ -312,7 +313,8 @@ impl Submitter {
             let is_called_off = is_stopped && order.terms.user == *user;
             let is_over = |run: RunName| {
                 let is_done = || {
-                    self.feed.fold.read(&run, |history| history.need(&order.terms.policy).is_none())
+                    let (history, policy) = (self.feed.fold.history(&run), &order.terms.policy);
+                    history.need(policy).is_none() || self.is_covered(&history, policy)
                 };
                 self.follows(&run) && (is_called_off || is_done())
             };

@@ -1,9 +1,11 @@
 //! The runs that a submitter has made again, beyond the sample: its first, its first failure, and those that
 //! checkers may have failed only because their machine was sick.
 
+use tidelock_store::shared_reruns::Cover;
+
 use super::Submitter;
 use crate::attempt::{Entry, Event};
-use crate::{Error, History, Result, RunName};
+use crate::{Error, History, Policy, Result, RunName};
 
 impl Submitter {
     /// Names the first run in the policy. Workers find the first failure themselves, unless an earlier command that
@@ -24,6 +26,20 @@ impl Submitter {
         };
         self.policy.first_run = first_run.as_ref().map(RunName::number);
         self.policy.first_failure = first_failure.as_ref().map(RunName::number);
+    }
+
+    /// Whether the run lacks only a rerun, and lower runs with its failures have had theirs.
+    pub(super) fn is_covered(&self, history: &History, policy: &Policy) -> bool {
+        let survey = &self.feed.fold.lock().survey;
+        survey.cover_of(history, policy, |run| self.follows(run)) == Cover::Made
+    }
+
+    /// Returns the runs that may have been [covered](Self::is_covered) by the news of `runs`.
+    pub(super) fn covered_by(&self, runs: &[RunName]) -> Vec<RunName> {
+        let survey = &self.feed.fold.lock().survey;
+        let wishes = survey.rerun_wishes();
+        let lowest = runs.iter().filter(|run| wishes.contains(run)).min();
+        lowest.map(|lowest| wishes.range(lowest..).cloned().collect()).unwrap_or_default()
     }
 
     /// Has the runs made again that checkers failed before any run had passed, if one has by now. Otherwise

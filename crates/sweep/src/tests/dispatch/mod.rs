@@ -97,6 +97,7 @@ fn terms(user: &str) -> Terms {
         job_runs: None,
         priority: 0,
         ends_with_submitter: false,
+        shares_reruns: true,
     }
 }
 

@@ -99,17 +99,34 @@ fn an_end_that_the_scenario_asks_for_costs_no_restart() {
     assert!(!said.contains("again"), "{said}");
 }
 
-/// The hog's region runs ahead, and so reaches a turn that the true run doesn't have.
-#[test]
-fn memory_that_only_a_lost_bet_needs_hides_no_named_error() {
-    let bench = Bench::with_program("late_trouble");
-    let scenario = r#"general: { stop_time: 3s, memory_budget: 200 MiB }
+/// The region of `b` runs ahead, and so reaches a turn that the true run doesn't have.
+const LATE_TROUBLE: &str = r#"general: { stop_time: 3s, memory_budget: 200 MiB }
 network: { graph: { type: gml, inline: 'graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 latency "300 ms" ]
   edge [ source 0 target 0 latency "1 ms" ] edge [ source 1 target 1 latency "1 ms" ] ]' } }
 hosts:
   a: { network_node_id: 1, processes: [{ path: ./late_trouble, args: stop 1000 }] }
   b: { network_node_id: 0, execution: native, processes: [{ path: ./late_trouble, args: hog 1100 }] }
   idle: { count: 100, network_node_id: 0..1, processes: [{ path: 'true' }] }"#;
-    let [said] = agrees(&bench, scenario, 3, ["--workers 1"]);
+
+#[test]
+fn memory_that_only_a_lost_bet_needs_hides_no_named_error() {
+    let bench = Bench::with_program("late_trouble");
+    let [said] = agrees(&bench, LATE_TROUBLE, 3, ["--workers 1"]);
     assert!(said.contains(PAST_THE_END), "{said}");
+}
+
+/// The machine only seems to have few. Without the named error, the true run lacks them too.
+#[test]
+fn process_ids_that_only_a_lost_bet_needs_hide_no_named_error() {
+    let bench = Bench::with_program("late_trouble");
+    let scenario = LATE_TROUBLE.replace("hog", "breed").replace(", memory_budget: 200 MiB", "");
+    bench.run(&scenario, "strict", "--workers 1 --strict-lockstep").expect(3);
+    let run = |scenario: &str, out: &str| {
+        bench.write("s.yaml", scenario);
+        let fakes = [("/proc/sys/kernel/pid_max", "300"), ("/proc/loadavg", "0 0 0 1/1 1")];
+        bench.tidelock_with_fakes(&fakes, &format!("run s.yaml --workers 1 --no-pack --out {out}"))
+    };
+    run(&scenario, "bold").expect(3).says(PAST_THE_END).says("out of processes");
+    assert_eq!(bench.digest("bold"), bench.digest("strict"));
+    run(&scenario.replace("stop 1000", "stop 2000"), "true").expect(4).says("out of processes");
 }

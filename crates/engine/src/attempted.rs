@@ -1,4 +1,4 @@
-//! How an attempt ends if nothing has gone wrong: it is done, or is to be made again in another way.
+//! How an attempt ends: it is done, it has failed, or it is to be made again in another way.
 
 use std::fmt;
 
@@ -26,8 +26,7 @@ pub enum Change {
     WatchFirstStores {
         host: String,
     },
-    StartNoHostEarly,
-    RunNoHostAhead,
+    MakeNoBets(LostBet),
     BetOnNoPeers,
     /// The snapshot has been removed, so the next attempt can't meet it.
     AvoidSnapshot {
@@ -42,11 +41,27 @@ pub enum Change {
     RestoreSaved,
 }
 
+/// Why hosts may no longer run further than is known to be safe.
+#[derive(Debug)]
+pub enum LostBet {
+    EarlyStart,
+    PastTheEnd,
+    /// The attempt has had this error, perhaps in a turn that the true run lacks.
+    NoResult(String),
+}
+
+/// Why the engine's threads give an attempt up.
+pub(crate) enum Abort {
+    Failed(Error),
+    Again(Change),
+}
+
 impl<T> Attempted<T> {
-    pub(crate) fn of(result: Result<T, Error>) -> Result<Self, Error> {
+    pub(crate) fn of(result: Result<T, Abort>) -> Result<Self, Error> {
         match result {
-            Err(Error::Abandoned(change)) => Ok(Self::Again(change)),
-            result => result.map(Self::Done),
+            Ok(done) => Ok(Self::Done(done)),
+            Err(Abort::Again(change)) => Ok(Self::Again(change)),
+            Err(Abort::Failed(error)) => Err(error),
         }
     }
 
@@ -54,14 +69,51 @@ impl<T> Attempted<T> {
     pub fn require_done(self) -> Result<T, Error> {
         match self {
             Self::Done(done) => Ok(done),
-            Self::Again(change) => Err(change.into()),
+            Self::Again(change) => Err(change.refuse()),
         }
     }
 }
 
-impl From<Change> for Error {
+impl Change {
+    /// Returns the error of a caller that can't make this change.
+    pub fn refuse(self) -> Error {
+        Error::CannotBeginAgain(self.to_string())
+    }
+}
+
+impl Abort {
+    /// Returns its error, unless that is only the caller's wish to stop.
+    pub fn failure(&self) -> Option<&Error> {
+        match self {
+            Self::Failed(Error::Interrupted) | Self::Again(_) => None,
+            Self::Failed(error) => Some(error),
+        }
+    }
+
+    /// For a caller that can't begin again.
+    pub fn into_error(self) -> Error {
+        match self {
+            Self::Failed(error) => error,
+            Self::Again(change) => change.refuse(),
+        }
+    }
+}
+
+impl<E: Into<Error>> From<E> for Abort {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl From<Change> for Abort {
     fn from(change: Change) -> Self {
-        Self::Abandoned(change)
+        Self::Again(change)
+    }
+}
+
+impl From<LostBet> for Abort {
+    fn from(bet: LostBet) -> Self {
+        Change::MakeNoBets(bet).into()
     }
 }
 
@@ -80,13 +132,17 @@ impl fmt::Display for Change {
                 "{host} lent a private page, wrote to a file that it had mapped privately, or \
                  asked for the size of memory that it had zeroed, so its stores had to be watched"
             ),
-            Self::StartNoHostEarly => write!(
+            Self::MakeNoBets(LostBet::EarlyStart) => write!(
                 f,
                 "something happened before a host's start, which had been computed in advance"
             ),
-            Self::RunNoHostAhead => {
+            Self::MakeNoBets(LostBet::PastTheEnd) => {
                 write!(f, "it ended early, when some hosts had been computed beyond that end")
             }
+            Self::MakeNoBets(LostBet::NoResult(cause)) => write!(
+                f,
+                "it ended with no result, when some hosts had been computed beyond that end: {cause}"
+            ),
             Self::BetOnNoPeers => {
                 write!(f, "a client had been computed beyond a packet that it did not ask for")
             }

@@ -7,6 +7,9 @@
 //! Both are checked exactly, by the time that each host has *reached*. If no packet arrives before it, and the run
 //! doesn't end before it, then every host has had the inputs that it has in any schedule. Otherwise the attempt ends
 //! with a [`Change`], and begins again without that bet. See journal/peers.md.
+//!
+//! A turn that the true run lacks may also crash, or use up the machine's memory, disk or process ids. So an attempt that fails
+//! in any way while a bet is open begins again with no bets. That goes for [early starts](crate::early_starts) too.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,8 +17,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidelock_protocol::home::MANY_HOSTS;
 use tidelock_protocol::world::World;
 
+use crate::attempted::Abort;
 use crate::scheduler::{Latency, MAX_REGIONS, Regions};
-use crate::{Change, Error, Options};
+use crate::{Change, LostBet, Options};
 
 /// Regions are no smaller than this on average. So many hosts stay in the processor's caches together.
 const HOSTS_PER_REGION: usize = 32;
@@ -69,21 +73,15 @@ impl Bets {
         self.is_unwise.store(true, Relaxed);
     }
 
-    /// Returns the error for a packet that arrives before the time that its host has reached.
+    /// A packet arrives before the time that its host has reached.
     #[cold]
-    pub fn lose(&self) -> Error {
-        if self.has_peers { Change::BetOnNoPeers } else { Change::RunNoHostAhead }.into()
+    pub fn lose(&self) -> Abort {
+        if self.has_peers { Change::BetOnNoPeers.into() } else { LostBet::PastTheEnd.into() }
     }
 
-    /// Returns what to report of an `error`. It may come from a turn that the true run doesn't have.
-    pub fn doubt(&self, error: Error) -> Error {
-        let is_any_ahead = self.has_regions || self.has_extended_turn.load(Relaxed);
-        match error {
-            Error::Guest(_) | Error::Input(_) | Error::OverBudget(_) if is_any_ahead => {
-                Change::RunNoHostAhead.into()
-            }
-            _ => error,
-        }
+    /// Whether some host may have had a turn that the true run lacks. Only the run's end settles that.
+    pub fn is_any_host_ahead(&self) -> bool {
+        self.has_regions || self.has_extended_turn.load(Relaxed)
     }
 }
 

@@ -19,6 +19,7 @@ use tidelock_protocol::mailbox::Obstacle;
 use tidelock_protocol::{HostId, Instant, prefetch};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::attempted::Abort;
 use crate::placement::Placement;
 use crate::stash::{PIECE_BYTES, Piece, Stash};
 use crate::{Error, Options, START_A_THREAD, SingleHost, WATCH_PERIOD, cannot, memory};
@@ -67,7 +68,7 @@ impl<'a> Transcripts<'a> {
         host: HostId,
         Unwritten(rest): &mut Unwritten,
         mut frames: &[u8],
-    ) -> Result<(), Error> {
+    ) -> Result<(), Abort> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
         while let Some(part) = frames.split_off(..PIECE_BYTES - rest.len()) {
             rest.reserve_exact(part.len());
@@ -126,14 +127,14 @@ impl<'a> Transcripts<'a> {
         options: Options,
         end: Instant,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
-    ) -> Result<Duration, Error> {
+    ) -> Result<Duration, Abort> {
         let threads = self
             .placement
             .packed_hosts()
             .min(options.workers)
             .min(1 + MAX_TABLES_BYTES / table.len());
         let (failure, aborters) = (Mutex::new(None), Mutex::new(Vec::new()));
-        let fail = |error| _ = failure.lock().get_or_insert(error);
+        let fail = |abort: Abort| _ = failure.lock().get_or_insert(abort);
         let (next, cpu) = (AtomicUsize::new(0), Mutex::new(Duration::ZERO));
         let work = || {
             let mut single_host =
@@ -149,7 +150,7 @@ impl<'a> Transcripts<'a> {
             Ok(())
         };
         let (supervisor, left) = (thread::current(), AtomicUsize::new(threads));
-        let leave = |result: Result<(), Error>| {
+        let leave = |result: Result<(), Abort>| {
             result.unwrap_or_else(fail);
             left.fetch_sub(1, Relaxed);
             supervisor.unpark();
@@ -160,13 +161,13 @@ impl<'a> Transcripts<'a> {
                 if let Err(cause) =
                     thread::Builder::new().name("worker".into()).spawn_scoped(scope, work)
                 {
-                    leave(Err(cannot(START_A_THREAD)(cause)));
+                    leave(Err(cannot(START_A_THREAD)(cause).into()));
                 }
             }
             let mut guard = memory::Guard::new(options, None);
             while left.load(Relaxed) > 0 {
-                guard.check(|| ()).unwrap_or_else(fail);
-                watch(end).is_break().then(|| fail(Error::Interrupted));
+                guard.check(|| ()).unwrap_or_else(|error| fail(error.into()));
+                watch(end).is_break().then(|| fail(Error::Interrupted.into()));
                 if failure.lock().is_some() {
                     aborters.lock().iter().for_each(|abort| abort(Error::Interrupted));
                 }
@@ -181,7 +182,7 @@ impl<'a> Transcripts<'a> {
         host: HostId,
         single_host: &mut SingleHost<&Inputs>,
         end: Instant,
-    ) -> Result<(), Error> {
+    ) -> Result<(), Abort> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
         let Transcript { pieces, records } = std::mem::take(&mut *transcript.lock());
         let arrivals = self.stash.reader(pieces);
@@ -191,12 +192,14 @@ impl<'a> Transcripts<'a> {
             again.update(frames);
             Ok(())
         };
-        let ran = single_host.run_until(end, &mut listener);
-        match ran.and_then(|_| single_host.finish(end, &mut listener)) {
-            Ok(()) if again.digest128() == records.digest128() => Ok(()),
+        let ran = single_host.advance(end, false, &mut listener);
+        match ran.and_then(|_| single_host.advance(end, true, &mut listener)) {
+            Ok(_) if again.digest128() == records.digest128() => Ok(()),
             // A host that has taken another way may well end in a spin.
-            Ok(()) | Err(Error::Guest(_)) => Err(self.placement.failure(host, Obstacle::Differs)),
-            Err(error) => Err(error),
+            Ok(_) | Err(Abort::Failed(Error::Guest(_))) => {
+                Err(self.placement.failure(host, Obstacle::Differs))
+            }
+            Err(abort) => Err(abort),
         }
     }
 }

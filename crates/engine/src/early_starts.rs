@@ -6,7 +6,7 @@
 //! host's *start window*, or sooner if a reply to it could arrive.
 //!
 //! The bet is checked exactly. If it holds, the host has had the same inputs as in any schedule. If not,
-//! the attempt ends with [`Change::StartNoHostEarly.into()`], and begins again with no bets. That is costly, so bets
+//! the attempt ends with [`LostBet::EarlyStart`], and begins again with no bets. That is costly, so bets
 //! are made only while starts are slow and nobody has sent to a host that had yet to start.
 //! See journal/early-starts.md.
 
@@ -20,9 +20,10 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::Effect;
 use tidelock_protocol::{HostId, Instant, Span};
 
+use crate::attempted::Abort;
 use crate::scheduler::{AtomicInstant, Scheduler, Turn};
 use crate::traps::wall_clock;
-use crate::{Change, Error, Options};
+use crate::{LostBet, Options};
 
 /// Runtimes load for about a second, and many programs first send at their first tick.
 const START_WINDOW: Span = Span::from_secs(2);
@@ -197,7 +198,7 @@ impl EarlyStarts {
     }
 
     #[cold]
-    pub fn note_arrival(&self, host: HostId, arrival: Instant) -> Result<(), Error> {
+    pub fn note_arrival(&self, host: HostId, arrival: Instant) -> Result<(), Abort> {
         let start = &self.hosts[host.index()];
         if arrival < start.at && !self.is_unwise.load(Relaxed) {
             self.is_unwise.store(true, Relaxed);
@@ -207,7 +208,7 @@ impl EarlyStarts {
     }
 
     /// Notes the `horizon` with which an early turn has ended.
-    pub fn note_end_of_turn(&self, turn: Turn, horizon: Instant) -> Result<(), Error> {
+    pub fn note_end_of_turn(&self, turn: Turn, horizon: Instant) -> Result<(), Abort> {
         let start = &self.hosts[turn.host.index()];
         // Even if the host did nothing, the scheduler has not heeded earlier arrivals meanwhile.
         start.reached.raise(horizon.max(turn.since));
@@ -215,35 +216,23 @@ impl EarlyStarts {
     }
 
     /// Fails if an early turn has passed the `end` of the run. All turns must be over.
-    pub fn check_end(&self, end: Instant) -> Result<(), Error> {
+    pub fn check_end(&self, end: Instant) -> Result<(), Abort> {
         let is_lost =
             self.furthest.get() > end && self.hosts.iter().any(|start| start.reached.get() > end);
-        if is_lost { Err(Change::StartNoHostEarly.into()) } else { Ok(()) }
+        if is_lost { Err(LostBet::EarlyStart.into()) } else { Ok(()) }
     }
 
-    /// Returns what to report of an `error` that came when all hosts had got to `now`. If a bet was still
-    /// open, the error may come from a turn that the true run doesn't have.
-    pub fn doubt(&self, error: Error, now: Instant) -> Error {
-        match error {
-            Error::Guest(_)
-            | Error::GuestLost(_)
-            | Error::Input(_)
-            | Error::Machine(_)
-            | Error::OverBudget(_)
-                if self.furthest.get() > now =>
-            {
-                Change::StartNoHostEarly.into()
-            }
-            _ => error,
-        }
+    /// Whether some early turn is not yet known to be a true one, when all hosts have got to `now`.
+    pub fn is_any_host_ahead_of(&self, now: Instant) -> bool {
+        self.furthest.get() > now
     }
 }
 
 impl Start {
     /// The router and the host's worker each store one of the two times first, so one of them sees both.
-    fn check(&self) -> Result<(), Error> {
+    fn check(&self) -> Result<(), Abort> {
         if self.first_arrival.get() < self.reached.get() {
-            Err(Change::StartNoHostEarly.into())
+            Err(LostBet::EarlyStart.into())
         } else {
             Ok(())
         }

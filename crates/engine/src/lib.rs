@@ -3,6 +3,7 @@
 //! nothing that it decides can change what a host does.
 
 mod allowance;
+mod attempt;
 mod attempted;
 mod beats;
 mod bets;
@@ -21,7 +22,6 @@ mod measuring;
 pub mod memory;
 mod merging;
 mod meter;
-
 mod packet_log;
 mod parker;
 mod parking;
@@ -44,40 +44,28 @@ mod worker;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
 use std::time::Duration;
 
-use tidelock_inputs::Inputs;
 pub use tidelock_protocol::home::MANY_HOSTS;
-use tidelock_protocol::mailbox::{Caveat, Doorbell, Mailbox};
+use tidelock_protocol::mailbox::{Caveat, Mailbox};
 use tidelock_protocol::profile::{Activity, Cost};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
-pub use crate::attempted::{Attempted, Change};
+pub use crate::attempt::run;
+use crate::attempted::Abort;
+pub use crate::attempted::{Attempted, Change, LostBet};
 pub use crate::binary::Build;
-use crate::confirmation::Transcripts;
-use crate::cores::Cores;
 pub use crate::cores::unclaimed_processors;
 pub use crate::early_starts::last_early_start;
-use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
-use crate::meter::CpuMeter;
-use crate::parking::Parking;
 pub use crate::parking::ParkingReport;
-use crate::placement::Placement;
 pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
-use crate::run_state::{Findings, RunState};
 pub use crate::sampling::Sample;
 pub use crate::scheduler::stop_delay;
-use crate::shared_memory::{MailboxKey, SharedMemory};
 pub use crate::shell::Shell;
 pub use crate::single_host::{Listener, SingleHost, TurnEnd};
-use crate::snapshot::RunSnapshots;
 pub use crate::snapshot::{HostSnapshot, SnapshotCache, SnapshotReport, Snapshots};
 pub use crate::traps::can_trap_cpuid;
 
@@ -86,8 +74,7 @@ pub struct Options {
     pub workers: usize,
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
-    /// Whether hosts may run further than is known to be safe, at the risk of [`Change::StartNoHostEarly`] and
-    /// [`Change::RunNoHostAhead`].
+    /// Whether hosts may run further than is known to be safe, at the risk of [`Change::MakeNoBets`].
     pub makes_bets: bool,
     /// Whether it may also be bet that clients hear only from their peers, at the risk of [`Change::BetOnNoPeers`].
     pub bets_on_peers: bool,
@@ -106,7 +93,7 @@ pub struct Options {
     pub follows_output: bool,
     pub uses_cpuid_faulting: bool,
     /// Generated code runs untranslated, and no stretch is metered, so the run is no result. It needs
-    /// [`can_trap_cpuid`]. A long stretch or a counted host ends it with [`Error::NeedsMetering`].
+    /// [`can_trap_cpuid`]. A long stretch or a counted host ends it with [`Change::Meter`].
     pub runs_code_in_place: bool,
     /// Without it, a guest that comes from a trampoline is sent back to trap.
     pub uses_fast_path: bool,
@@ -231,9 +218,9 @@ pub enum Error {
     OverBudget(String),
     #[error("{0} hosts need real processes, which is more than the run was allowed")]
     NeedsProcesses(u64),
-    /// The attempt needs this change, and its caller can't begin again. [`run`] gives [`Attempted::Again`] instead.
+    /// The attempt would have to begin again for this reason, and its caller can't do that.
     #[error("{0}")]
-    Abandoned(Change),
+    CannotBeginAgain(String),
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
     #[error("can't store the trace")]
@@ -250,7 +237,7 @@ fn world_in(table: &[u8]) -> Result<World<'_>, Error> {
     World::new(table).ok_or(Error::Machine("the world's table is damaged".into()))
 }
 
-fn catch_panic(work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+fn catch_panic(work: impl FnOnce() -> Result<(), Abort>) -> Result<(), Abort> {
     let bug = |_| Error::Machine("a worker panicked, which is a bug in Tidelock".into());
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).map_err(bug)?
 }
@@ -259,214 +246,3 @@ const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max
 
 /// `watch` is called at least this often.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
-
-/// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
-/// reached, and may interrupt the run. No guest is left when this returns.
-pub fn run(
-    table: &[u8],
-    inputs: &Inputs,
-    storage: Storage<'_>,
-    observers: Observers<'_>,
-    options: Options,
-    packing: Option<Packing<'_>>,
-    watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
-) -> Result<Attempted<Summary>, Error> {
-    Attempted::of(attempt(table, inputs, storage, observers, options, packing, watch))
-}
-
-fn attempt(
-    table: &[u8],
-    inputs: &Inputs,
-    Storage { sink, scratch_folder, snapshots }: Storage<'_>,
-    observers: Observers<'_>,
-    options: Options,
-    packing: Option<Packing<'_>>,
-    watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
-) -> Result<Summary, Error> {
-    let world = world_in(table)?;
-    let weighs_packing = options.weighs_packing && packing.is_none();
-    let spares_hosts = packing.as_ref().is_some_and(|packing| packing.limits.spared_hosts > 0);
-    let snapshots = snapshots
-        .filter(|_| {
-            observers.tap.is_none()
-                && observers.excerpt.is_none()
-                && !options.is_profiled
-                && !options.notes_coverage
-        })
-        .map(|wanted| RunSnapshots::new(wanted, world, inputs, options, packing.as_ref(), watch))
-        .transpose()?;
-    let snapshots = snapshots.as_ref();
-    let placement = match snapshots.and_then(RunSnapshots::packs) {
-        Some(packs) => Placement::with_packs(world, packs),
-        None => Placement::new(world, options, packing.as_ref().map(|packing| packing.limits)),
-    };
-    let unpacked_hosts = u64::from(placement.processes.unpacked);
-    if packing.as_ref().is_some_and(|packing| unpacked_hosts > packing.max_unpacked_hosts) {
-        return Err(Error::NeedsProcesses(unpacked_hosts));
-    }
-    let packing = packing.filter(|_| placement.packed_hosts() > 0);
-    let doubts_errors = packing.as_ref().is_some_and(|it| it.doubts_errors);
-    let packing = packing.filter(|packing| packing.is_confirmed);
-    let doubt = |error| {
-        let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
-        match error {
-            Error::Interrupted | Error::Abandoned(_) => error,
-            _ if doubts_errors && has_room() => Change::Unpack(PackFailure::NoResult).into(),
-            _ => error,
-        }
-    };
-    let transcripts =
-        packing.map(|_| Transcripts::new(&placement, scratch_folder, options)).transpose()?;
-    machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
-    let cores = Cores::claim(options.workers)?;
-    let mut shared = SharedMemory::new(table, placement.processes, options, scratch_folder, false)?;
-    snapshots.map(|snapshots| snapshots.restore_common(&mut shared)).transpose()?;
-    let shared = Arc::new(shared);
-    let parking = Parking::new(shared.clone(), &shared.spill_file.folder, options.workers)?;
-    inputs.count_processes(world.host_count() as u64);
-    let guests = Guests::launch(&shared, inputs, &cores)?;
-    // A snapshot has no list of a host's peers.
-    let options =
-        Options { bets_on_peers: options.bets_on_peers && snapshots.is_none(), ..options };
-    let mut state = RunState::new(
-        &placement,
-        &shared,
-        inputs,
-        (sink, parking.pages()),
-        observers,
-        options,
-        &cores,
-    );
-    (state.transcripts, state.snapshots) = (transcripts.as_ref(), snapshots);
-    snapshots.inspect(|snapshots| state.scheduler.pause_at(snapshots.next_pause()));
-    router::Router::preload(&state)?;
-
-    let mut cpu_before_kill = Duration::ZERO;
-    let mut was_short_of_memory = false;
-    let _thrift = memory::thrift_for(options);
-    let mut guests_cpu = thread::scope(|scope| {
-        // Whatever ends this closure, the reaper must then find no guest left.
-        let _kill = guests.kill_on_drop();
-        let reap = || guests.reap(&shared, &|| inputs.count_processes(1), &|it| state.abort(it));
-        let reaper = thread::Builder::new().name("reaper".into()).spawn_scoped(scope, reap);
-        let reaper = reaper.map_err(cannot(START_A_THREAD))?;
-        let supervisor = thread::current();
-        shared.allowance.set(0);
-        for worker in 0..options.workers {
-            let (state, supervisor) = (&state, supervisor.clone());
-            let work = move || {
-                state.work(worker);
-                supervisor.unpark();
-            };
-            if let Err(cause) =
-                thread::Builder::new().name("worker".into()).spawn_scoped(scope, work)
-            {
-                state.abort(cannot(START_A_THREAD)(cause));
-            }
-        }
-        let mut guard = memory::Guard::new(options, Some((parking, guests.group)));
-        let mut probe = weighs_packing.then(density::Probe::start);
-        while !state.is_over() {
-            guard.is_lenient = snapshots.is_some_and(RunSnapshots::is_copying);
-            guard.check(|| state.trim_mailboxes()).unwrap_or_else(|error| state.abort(error));
-            state.call_for_visits();
-            if let Some(probe) = &mut probe
-                && probe.favours_packing(&state)
-                && let unpackable = { state.findings.lock().unpackable.clone() }
-                && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
-            {
-                state.abort(Change::Pack(limits).into());
-            }
-            snapshots.inspect(|snapshots| snapshots.give_sign_of_life());
-            if let Some(on_sample) = observers.on_sample {
-                shared.sampler.collect().into_iter().for_each(on_sample);
-            }
-            if watch(state.time()).is_break() {
-                probe = None;
-                match options.keeps_interrupted {
-                    true => state.interrupt(),
-                    false => state.abort(Error::Interrupted),
-                }
-            }
-            thread::park_timeout(guard.period());
-        }
-        shared.allowance.set(allowance::Allowance::UNLIMITED);
-        was_short_of_memory = guard.has_been_short;
-        cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
-        drop(_kill);
-        if let (Ok(()), Some(on_end)) = (state.check(), observers.on_end) {
-            on_end().unwrap_or_else(|error| state.abort(Error::Trace(error)));
-        }
-        Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
-    })?;
-    let (costs, parking) = (state.shared.costs(), state.parked.report());
-    let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
-    let wakeups = state.wakeups.load(Relaxed);
-    let [inputs_cpu, sink_cpu, idle_cpu] =
-        [&state.on_inputs, &state.in_sink, &state.idling].map(CpuMeter::total);
-    let Findings { ticks, unpackable } = std::mem::take(&mut *state.findings.lock());
-    let forking_cpu = Duration::from_nanos(shared.control_block().forking_ns.load(Relaxed));
-    let life_cycle_cpu = forking_cpu + guests.killed_cpu().saturating_sub(cpu_before_kill);
-    let is_interrupted = state.is_interrupted();
-    let (measured, cut_short) =
-        (state.measurer.measured(), state.measurer.change_if_cut_short(&state));
-    let blame_copy = |error| match (error, cut_short) {
-        (Error::OverBudget(_) | Error::Machine(_) | Error::GuestLost(_), Some(change)) => {
-            change.into()
-        }
-        (error, _) => error,
-    };
-    let show_last_output = || {
-        for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
-            observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
-        }
-    };
-    let blame = |error| {
-        snapshots.into_iter().fold(error, |error, snapshots| snapshots.blame(error, &shared))
-    };
-    let end = state.into_result().map_err(blame_copy).map_err(blame).map_err(doubt).inspect_err(
-        |error| {
-            if observers.echo.is_some() && !matches!(error, Error::Abandoned(_)) {
-                show_last_output();
-            }
-        },
-    )?;
-    is_interrupted.then(show_last_output);
-    let better_packed = (options.weighs_packing && is_dense && (weighs_packing || spares_hosts))
-        .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
-        .flatten();
-    let unpackable = (world.host_count() >= MANY_HOSTS)
-        .then(|| unpackable.iter().map(|&host| kind_of(world, host)).collect());
-    let packed_hosts = placement.packed_hosts();
-    let caveats = shared.control_block().caveats().collect();
-    drop((shared, cores));
-    let is_confirmed = transcripts.is_some() && !is_interrupted;
-    if let Some(transcripts) = transcripts.filter(|_| !is_interrupted) {
-        // Nothing is parked while hosts are confirmed.
-        let workers = if was_short_of_memory { 1 } else { options.workers };
-        let options = Options { workers, ..options };
-        guests_cpu += match transcripts.confirm(table, inputs, options, end, watch) {
-            Err(Error::Interrupted) if options.keeps_interrupted => Duration::ZERO,
-            confirmed => confirmed.map_err(doubt)?,
-        };
-    }
-    Ok(Summary {
-        end,
-        caveats,
-        wakeups,
-        packed_hosts,
-        is_confirmed,
-        snapshots: snapshots.map(RunSnapshots::report).unwrap_or_default(),
-        parking,
-        better_packed,
-        unpackable,
-        measured,
-        guests_cpu,
-        life_cycle_cpu,
-        inputs_cpu,
-        sink_cpu,
-        idle_cpu,
-        costs,
-        ticks,
-    })
-}

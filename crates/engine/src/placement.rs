@@ -13,7 +13,8 @@ use tidelock_protocol::home::Home;
 use tidelock_protocol::mailbox::{Doorbell, Obstacle, Processes};
 use tidelock_protocol::world::{HostPlan, World};
 
-use crate::{Change, Error, Options, machine};
+use crate::attempted::Abort;
+use crate::{Change, Options, machine};
 
 /// A small program has some 35 mappings, and a real process may have only `vm.max_map_count`.
 const MAPPINGS_PER_PROCESS: u64 = 50;
@@ -182,7 +183,7 @@ impl<'a> Placement<'a> {
     }
 
     /// Says that `host`, which is packed, can't stay so.
-    pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Error {
+    pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Abort {
         let pack_processes = self.pack_of(host).map_or(0, |pack| self.packs[pack].processes());
         let kind = kind_of(self.world, host);
         Change::Unpack(PackFailure::Host { kind, obstacle, pack_processes }).into()

@@ -9,6 +9,7 @@ use tidelock_protocol::mailbox::{Mailbox, PART_BYTES, TurnReport};
 use tidelock_protocol::order::Request;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::attempted::Abort;
 use crate::shared_memory::SharedMemory;
 use crate::{Change, Error, cores};
 
@@ -20,7 +21,7 @@ pub fn serve(
     name: &str,
     mailbox: &mut Mailbox,
     program: &mut Vec<u8>,
-) -> Result<bool, Error> {
+) -> Result<bool, Abort> {
     match mailbox.report.status {
         TurnReport::NEEDS_ANSWER => {
             let question = Question::from_word(mailbox.report.question);

@@ -7,6 +7,7 @@ use tidelock_protocol::mailbox::split_packet;
 use tidelock_protocol::{HostId, Instant, prefetch};
 
 use crate::Error;
+use crate::attempted::Abort;
 use crate::packet_log::{LoggedPacket, PacketLog};
 use crate::run_state::RunState;
 
@@ -26,7 +27,7 @@ impl<'a> Router<'a> {
     }
 
     /// Queues an excerpt's packets. No host has had a turn, so the scheduler need not be told of them.
-    pub fn preload(state: &'a RunState<'a>) -> Result<(), Error> {
+    pub fn preload(state: &'a RunState<'a>) -> Result<(), Abort> {
         let Some(excerpt) = state.observers.excerpt else { return Ok(()) };
         let mut router = Self::new(state, 0);
         router
@@ -53,7 +54,7 @@ impl<'a> Router<'a> {
     }
 
     /// Queues what has been posted, and adds to `news` the arrivals of which the scheduler must be told.
-    pub fn route(&mut self, news: &mut Vec<(HostId, Instant)>) -> Result<(), Error> {
+    pub fn route(&mut self, news: &mut Vec<(HostId, Instant)>) -> Result<(), Abort> {
         let inbound = |host: HostId| self.state.hosts[host.index()].inbound.lock();
         for group in self.posted.chunks(GROUP) {
             let trains = || group.chunk_by(|a, b| a.0 == b.0);

@@ -11,6 +11,7 @@ use tidelock_protocol::profile::Activity;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
+use crate::attempted::Abort;
 use crate::beats::Beats;
 use crate::bets::Bets;
 use crate::confirmation::{Transcripts, Unwritten};
@@ -29,7 +30,7 @@ use crate::shared_memory::{MailboxKey, SharedMemory};
 use crate::snapshot::RunSnapshots;
 use crate::spool::Spool;
 use crate::worker::Worker;
-use crate::{Error, Observers, Options, Sink, requests};
+use crate::{Error, LostBet, Observers, Options, Sink, requests};
 
 pub struct RunState<'a> {
     pub world: World<'a>,
@@ -55,7 +56,7 @@ pub struct RunState<'a> {
     /// By worker. Others read a log's packets even after its worker has gone.
     pub logs: Vec<Mutex<PacketLog>>,
     pub parkers: Vec<Parker>,
-    error: Mutex<Option<Error>>,
+    abort: Mutex<Option<Abort>>,
     is_aborted: AtomicBool,
     pub is_interrupted: AtomicBool,
     pub workers_in_turns: AtomicUsize,
@@ -165,7 +166,7 @@ impl<'a> RunState<'a> {
             spool: Spool::new(world.host_count()),
             logs: (0..workers).map(|_| Mutex::default()).collect(),
             parkers: (0..options.workers).map(|_| Parker::default()).collect(),
-            error: Mutex::new(None),
+            abort: Mutex::new(None),
             is_aborted: AtomicBool::new(false),
             is_interrupted: AtomicBool::new(false),
             workers_in_turns: AtomicUsize::new(options.workers),
@@ -183,20 +184,29 @@ impl<'a> RunState<'a> {
         let mut worker = Worker::new(self, index);
         match crate::catch_panic(|| worker.run()) {
             Ok(()) => drop(self.workers_left.fetch_sub(1, Release)),
-            Err(error) => self.abort(error),
+            Err(abort) => self.abort(abort),
         }
     }
 
     /// Ends the attempt. The first cause is the one reported.
-    pub fn abort(&self, error: Error) {
-        let error = self.bets.doubt(self.early_starts.doubt(error, self.time()));
-        self.error.lock().get_or_insert(error);
+    pub fn abort(&self, abort: impl Into<Abort>) {
+        let mut abort = abort.into();
+        if let Some(error) = abort.failure().filter(|_| self.has_open_bet()) {
+            abort = LostBet::NoResult(error.to_string()).into();
+        }
+        self.abort.lock().get_or_insert(abort);
         self.is_aborted.store(true, SeqCst);
         for worker in 0..self.cores.workers() {
             let doorbell = self.shared.doorbell_of_worker(worker);
             self.shared.ring(doorbell, doorbell);
         }
         self.parkers.iter().for_each(Parker::unpark);
+    }
+
+    fn has_open_bet(&self) -> bool {
+        self.workers_left.load(Acquire) > 0
+            && (self.bets.is_any_host_ahead()
+                || self.early_starts.is_any_host_ahead_of(self.time()))
     }
 
     /// A mailbox keeps the pages of its busiest turn. This frees them, except in packs, whose hosts share theirs.
@@ -225,9 +235,8 @@ impl<'a> RunState<'a> {
         self.scheduler.lbts().min(self.scheduler.end())
     }
 
-    pub fn into_result(self) -> Result<Instant, Error> {
-        let end = self.end();
-        self.error.into_inner().map_or(Ok(end), Err)
+    pub fn take_abort(&self) -> Option<Abort> {
+        self.abort.lock().take()
     }
 
     pub fn check(&self) -> Result<(), Error> {
@@ -239,10 +248,10 @@ impl<'a> RunState<'a> {
         requests::damaged(self.world.name(host))
     }
 
-    pub fn cannot_pack(&self, host: HostId, obstacle: u32) -> Error {
+    pub fn cannot_pack(&self, host: HostId, obstacle: u32) -> Abort {
         match Obstacle::from_word(obstacle).filter(|_| self.placement.pack_of(host).is_some()) {
             Some(obstacle) => self.placement.failure(host, obstacle),
-            None => self.damaged(host),
+            None => self.damaged(host).into(),
         }
     }
 
@@ -298,7 +307,7 @@ impl<'a> RunState<'a> {
         {
             transcripts
                 .add_packets(host, unwritten, frames)
-                .unwrap_or_else(|error| self.abort(error));
+                .unwrap_or_else(|abort| self.abort(abort));
         }
         if let Some(tap) = self.observers.tap
             && let Err(error) = tap(host, mailbox.inbox.contents())

@@ -19,6 +19,7 @@ use tidelock_protocol::mailbox::{
 };
 use tidelock_protocol::{HostId, Instant, Span};
 
+use crate::attempted::Abort;
 use crate::beats::{Beats, Holder, Metronome};
 use crate::cores::{self, Cores};
 use crate::guests::Guests;
@@ -26,7 +27,7 @@ use crate::memory::Guard;
 use crate::parking::{ParkedPages, Parking};
 use crate::shared_memory::{MailboxKey, SharedMemory};
 use crate::snapshot::{Caller, HostSnapshot, HostSnapshots, SnapshotCache, Snapshots};
-use crate::{Error, Options, START_A_THREAD, cannot, machine, requests};
+use crate::{Attempted, Error, Options, START_A_THREAD, cannot, machine, requests};
 
 const OWN_DOORBELL: Doorbell = Doorbell(0);
 const ONE_PROCESS: Processes = Processes { unpacked: 1, packs: 0 };
@@ -76,19 +77,8 @@ struct Arrivals {
 }
 
 impl SingleHost {
-    /// `arrivals` holds all the packets that reach `host`, in order, framed as in a mailbox.
-    pub fn start(
-        table: &[u8],
-        host: HostId,
-        inputs: Inputs,
-        arrivals: Box<dyn Read>,
-        scratch_folder: &Path,
-        options: Options,
-    ) -> Result<Self, Error> {
-        Self::start_at(None, table, host, inputs, arrivals, scratch_folder, options)
-    }
-
-    /// The same from a `snapshot`, which was found with these `inputs`. Earlier `arrivals` are passed over.
+    /// `arrivals` holds all the packets that reach `host`, in order, framed as in a mailbox. With a `snapshot`, which was
+    /// found with these `inputs`, the host begins there, and earlier `arrivals` are passed over.
     pub fn start_at(
         snapshot: Option<HostSnapshot<'_>>,
         table: &[u8],
@@ -97,19 +87,22 @@ impl SingleHost {
         arrivals: Box<dyn Read>,
         scratch_folder: &Path,
         options: Options,
-    ) -> Result<Self, Error> {
+    ) -> Result<Attempted<Self>, Error> {
         let world = crate::world_in(table)?;
         let mut shared = SharedMemory::new(table, ONE_PROCESS, options, scratch_folder, false)?;
-        snapshot.iter().try_for_each(|snapshot| snapshot.restore_common(&mut shared))?;
-        let mut this = Self::launch(shared, inputs, options)?;
-        this.begin(host, world.name(host), arrivals);
-        let at = snapshot.as_ref().map_or(Instant::ZERO, HostSnapshot::at);
-        (this.arrivals.since, this.paused_at) = (at, snapshot.is_some().then_some(at));
-        let latest = snapshot
-            .map(|snapshot| this.as_caller(|caller| snapshot.restore(caller, host)))
-            .transpose()?;
-        this.snapshots = Some(HostSnapshots { table: table.into(), host, options, latest });
-        Ok(this)
+        let start = || {
+            snapshot.iter().try_for_each(|snapshot| snapshot.restore_common(&mut shared))?;
+            let mut this = Self::launch(shared, inputs, options)?;
+            this.begin(host, world.name(host), arrivals);
+            let at = snapshot.as_ref().map_or(Instant::ZERO, HostSnapshot::at);
+            (this.arrivals.since, this.paused_at) = (at, snapshot.is_some().then_some(at));
+            let latest = snapshot
+                .map(|snapshot| this.as_caller(|caller| snapshot.restore(caller, host)))
+                .transpose()?;
+            this.snapshots = Some(HostSnapshots { table: table.into(), host, options, latest });
+            Ok(this)
+        };
+        Attempted::of(start())
     }
 
     /// Saves a host that has paused at its horizon, with a `note` of the caller's. The host can then go on. Returns
@@ -258,6 +251,17 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         horizon: Instant,
         listener: &mut Listener,
     ) -> Result<TurnEnd, Error> {
+        self.advance(horizon, false, listener).map_err(Abort::into_error)
+    }
+
+    /// The same for a caller that can begin again. In a turn that `is_last`, the host writes its last records.
+    pub(crate) fn advance(
+        &mut self,
+        horizon: Instant,
+        is_last: bool,
+        listener: &mut Listener,
+    ) -> Result<TurnEnd, Abort> {
+        self.mailbox().command.is_last |= u32::from(is_last);
         self.mailbox().command.horizon = horizon;
         let TurnReport { status, time, .. } = self.take_turn(listener)?;
         self.paused_at = self.paused_at.max(Some(horizon)).filter(|_| status == TurnReport::PAUSED);
@@ -266,9 +270,9 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             TurnReport::STOPPED => Ok(TurnEnd::Stopped(time)),
             TurnReport::HALTED => {
                 let halt = debug::decode(self.mailbox().debugger.contents());
-                halt.map(TurnEnd::Halted).ok_or_else(|| requests::damaged(&self.name))
+                Ok(TurnEnd::Halted(halt.ok_or_else(|| requests::damaged(&self.name))?))
             }
-            _ => Err(requests::damaged(&self.name)),
+            _ => Err(requests::damaged(&self.name).into()),
         }
     }
 
@@ -278,7 +282,8 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         assert!(mailbox.debugger.set(&debug::encode(&request)), "a request is short");
         mailbox.command.has_request = 1;
         let mut reply = Vec::new();
-        while self.take_turn(&mut |_| Ok(()))?.status == TurnReport::REPLIED
+        while self.take_turn(&mut |_| Ok(())).map_err(Abort::into_error)?.status
+            == TurnReport::REPLIED
             && let part @ [_, ..] = self.mailbox().debugger.contents()
         {
             reply.extend(part);
@@ -289,11 +294,10 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
 
     /// Has the host write its last records. It must have done all that is due before `end`.
     pub fn finish(&mut self, end: Instant, listener: &mut Listener) -> Result<(), Error> {
-        self.mailbox().command.is_last = 1;
-        self.run_until(end, listener).map(drop)
+        self.advance(end, true, listener).map(drop).map_err(Abort::into_error)
     }
 
-    fn take_turn(&mut self, listener: &mut Listener) -> Result<TurnReport, Error> {
+    fn take_turn(&mut self, listener: &mut Listener) -> Result<TurnReport, Abort> {
         let doorbell = self.shared.doorbell_of_worker(0);
         let (mut program, mut metronome) = (Vec::new(), Metronome::start());
         let holder = || Some(Holder { mailbox: OWN_DOORBELL, process: OWN_DOORBELL });

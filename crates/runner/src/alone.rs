@@ -8,9 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tidelock_engine::Error::Abandoned;
 use tidelock_engine::{
-    Change, HostSnapshot, Listener, Observers, SingleHost, SnapshotCache, Snapshots, TurnEnd,
+    Attempted, HostSnapshot, Listener, Observers, SingleHost, SnapshotCache, Snapshots, TurnEnd,
 };
 use tidelock_inputs::{Calls, Inputs, Source};
 use tidelock_protocol::world::World;
@@ -300,14 +299,14 @@ impl<'a> Alone<'a> {
             return Ok(None);
         };
         let (at, note) = (snapshot.at(), std::mem::take(&mut snapshot.note));
-        match self.start_at(Some(snapshot), inputs, options) {
-            Err(Error::Engine(Abandoned(Change::AvoidSnapshot { .. }))) => Ok(None),
-            started => Ok(Some((started?, at, note))),
-        }
+        Ok(match self.start_at(Some(snapshot), inputs, options)? {
+            Attempted::Done(single_host) => Some((single_host, at, note)),
+            Attempted::Again(_) => None,
+        })
     }
 
     fn start(&self, calls: Calls, options: tidelock_engine::Options) -> Result<SingleHost> {
-        self.start_at(None, self.inputs(calls)?, options)
+        Ok(self.start_at(None, self.inputs(calls)?, options)?.require_done()?)
     }
 
     fn start_at(
@@ -315,7 +314,7 @@ impl<'a> Alone<'a> {
         snapshot: Option<HostSnapshot<'_>>,
         inputs: Inputs,
         options: tidelock_engine::Options,
-    ) -> Result<SingleHost> {
+    ) -> Result<Attempted<SingleHost>> {
         let since = snapshot.as_ref().map_or(Instant::ZERO, HostSnapshot::at);
         let arrivals = lock(&self.arrivals).as_ref().map(|arrivals| arrivals.open(since));
         let arrivals = arrivals.expect("the packets have been captured").map_err(Error::Cache)?;

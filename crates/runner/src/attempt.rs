@@ -250,7 +250,7 @@ impl<'a> Attempt<'a> {
                 packer,
                 snapshots: Planner::new(self.snapshots.clone(), for_engine, self.resolved.world()),
                 findings: original.map(|original| &original.manifest().settings),
-                ..Plan::plain(&mut warm_state.hints)
+                ..Plan::plain(&mut warm_state.hints, for_engine)
             },
             on_guests_gone: self.on_guests_gone,
             part: self.part,

@@ -43,7 +43,7 @@ impl CoverageRunner {
             out: &scratch.join("run"),
             inputs,
             options: tidelock_engine::Options { notes_coverage: true, ..options },
-            plan: Plan::plain(&mut self.warm_state.hints),
+            plan: Plan::plain(&mut self.warm_state.hints, options),
             on_guests_gone: None,
             part: attempt.part,
             pool: &mut self.warm_state.pool,

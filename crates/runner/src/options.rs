@@ -15,6 +15,8 @@ pub struct Options {
     /// By default one for each processor, or for each host if those are fewer.
     pub workers: Option<usize>,
     pub strict_lockstep: bool,
+    /// Off for the second try of a run whose process has died, which a lost bet may have caused.
+    pub makes_bets: bool,
     pub pack_mode: PackMode,
     /// If the caller shares out process ids: how many hosts of a packed run may have real processes. It must
     /// then itself begin again unpacked, if that run gives no result.
@@ -66,7 +68,7 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             records_only_events: self.detail_for(scenario) == Detail::VerdictOnly,
-            makes_bets: true,
+            makes_bets: self.makes_bets,
             bets_on_peers: true,
             until: self.until,
             keeps_interrupted: false,
@@ -99,6 +101,7 @@ impl Default for Options {
         Self {
             workers: None,
             strict_lockstep: false,
+            makes_bets: true,
             pack_mode: PackMode::Never,
             max_unpacked_hosts: None,
             moments_since: None,

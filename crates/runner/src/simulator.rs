@@ -67,7 +67,7 @@ impl Simulator<'_> {
                 self.plan.hints.learn(world, world.name(host), from);
             }
         }
-        if !self.options.runs_code_in_place {
+        if !self.plan.runs_code_in_place {
             self.plan.hints.age(world, hosts);
         }
         Ok(simulated)
@@ -80,12 +80,12 @@ impl Simulator<'_> {
         };
         let options =
             tidelock_engine::Options { until: last + Span::from_nanos(1), ..self.options };
-        loop {
-            match self.attempt(table, Detail::VerdictOnly, Observers::default(), options)? {
-                Attempted::Done(_) | Attempted::Again(Change::RestoreSaved) => return Ok(()),
-                Attempted::Again(change) => self.prepare_restart(change, table)?,
-            }
-        }
+        self.until_done(table, |this| {
+            Ok(match this.attempt(table, Detail::VerdictOnly, Observers::default(), options)? {
+                Attempted::Done(_) | Attempted::Again(Change::RestoreSaved) => Attempted::Done(()),
+                Attempted::Again(change) => Attempted::Again(change),
+            })
+        })
     }
 
     /// Keeps only the events, and shows the user nothing.
@@ -117,26 +117,29 @@ impl Simulator<'_> {
         observers: Observers<'_>,
         options: tidelock_engine::Options,
     ) -> Result<Simulated> {
-        loop {
-            match self.attempt(table, detail, observers, options)? {
-                Attempted::Done(simulated) => return Ok(simulated),
-                Attempted::Again(change) => self.prepare_restart(change, table)?,
-            }
-        }
+        self.until_done(table, |this| this.attempt(table, detail, observers, options))
     }
 
-    fn prepare_restart(&mut self, change: Change, table: &[u8]) -> Result<()> {
-        if !matches!(change, Change::RestoreSaved) {
-            let reason = change.to_string();
-            self.onlooker.inspect(|onlooker| onlooker.begins_again(&reason));
-            self.restarts.push(reason);
+    /// The one loop in which a world begins again. Each round changes the plan, and tells the onlooker why.
+    fn until_done<T>(
+        &mut self,
+        table: &[u8],
+        attempt: impl Fn(&mut Self) -> Result<Attempted<T>>,
+    ) -> Result<T> {
+        loop {
+            let asked_before = self.inputs.listing();
+            let change = match attempt(self)? {
+                Attempted::Done(done) => return Ok(done),
+                Attempted::Again(change) => change,
+            };
+            self.inputs.go_back_to(asked_before);
+            if !matches!(change, Change::RestoreSaved) {
+                let reason = change.to_string();
+                self.onlooker.inspect(|onlooker| onlooker.begins_again(&reason));
+                self.restarts.push(reason);
+            }
+            self.plan.apply(change, World::new(table).expect("the builder wrote it"))?;
         }
-        // A long stretch or a counted host has the rest of a screen translated, and its controls too.
-        if matches!(change, Change::Meter { .. }) && self.options.runs_code_in_place {
-            self.options.runs_code_in_place = false;
-            return Ok(());
-        }
-        Ok(self.plan.apply(change, World::new(table).expect("the builder wrote it"))?)
     }
 
     fn attempt(
@@ -144,20 +147,16 @@ impl Simulator<'_> {
         table: &[u8],
         detail: Detail,
         observers: Observers<'_>,
-        mut options: tidelock_engine::Options,
+        options: tidelock_engine::Options,
     ) -> Result<Attempted<Simulated>> {
-        options.runs_code_in_place &= self.options.runs_code_in_place;
+        let mut options = self.plan.restrict(options);
         // What an observer has been shown can't be taken back.
-        options.makes_bets &= self.plan.makes_bets
-            && !options.follows_output
-            && observers.tap.is_none()
-            && observers.excerpt.is_none();
-        options.bets_on_peers &= !self.plan.hints.has_strangers;
+        options.makes_bets &=
+            !options.follows_output && observers.tap.is_none() && observers.excerpt.is_none();
         let world = World::new(table).expect("the builder wrote it");
         let writer = Writer::with_detail(self.out, table, detail)?;
         let profiler = options.is_profiled.then(Profiler::start);
-        let (asked_before, hinted) =
-            (self.inputs.listing(), self.plan.hints.mark(world, self.plan.findings, options));
+        let hinted = self.plan.hints.mark(world, self.plan.findings, options);
         let on_sample = self.onlooker.map(|onlooker| {
             move |Sample { host, last_line }| {
                 // A wild write may have changed the number.
@@ -185,7 +184,6 @@ impl Simulator<'_> {
         );
         self.pool.keep_that_of(self.inputs);
         if let Ok(Attempted::Again(change)) = outcome {
-            self.inputs.go_back_to(asked_before);
             return Ok(Attempted::Again(change));
         }
         // A long run is profiled for a while, and then interrupted.
@@ -203,7 +201,6 @@ impl Simulator<'_> {
         let draft = writer.finish()?;
         let expected = self.plan.packer.as_mut().and_then(Packer::take_expected_digest);
         if summary.packed_hosts > 0 && expected.is_some_and(|digest| digest != draft.digest()) {
-            self.inputs.go_back_to(asked_before);
             return Ok(Attempted::Again(Change::ConfirmPacks));
         }
         Ok(Attempted::Done(Simulated { draft, summary, profile }))

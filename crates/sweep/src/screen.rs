@@ -15,6 +15,7 @@ use tracing::{info, warn};
 
 use crate::attempt::{Disagreement, Event, NO_DIGEST};
 use crate::blame::{Made, Making, discard, move_run};
+use crate::job::Purpose;
 use crate::simulator::{Ending, Keep, Manner};
 use crate::{Result, Runner, blocking};
 
@@ -40,6 +41,7 @@ impl Runner {
             keep: if has_digest { Keep::Digest } else { Keep::Verdict },
             is_hunted,
             gives_advice: is_hunted,
+            ..Manner::default()
         };
         let screen = match self.make_as(making, manner).await? {
             Ok(screen) if is_sampled || screen.verdict.outcome != Outcome::Passed => screen,
@@ -83,6 +85,9 @@ impl Runner {
     }
 
     async fn make_as(&self, making: Making<'_>, manner: Manner) -> Result<Made> {
+        let is_second_try =
+            making.job.is_retry || manner.is_cold && making.job.purpose != Purpose::Rerun;
+        let manner = Manner { is_second_try, ..manner };
         match self.simulate(making.run, manner, making.out, making.slot).await? {
             Ending::Ran => {}
             ending => return Ok(Err(ending)),

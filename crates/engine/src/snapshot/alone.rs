@@ -12,6 +12,7 @@ use super::errand::{Caller, Errand};
 use super::image::{Common, Image};
 use super::restore::Restorer;
 use super::{Family, Found, SnapshotCache, Snapshots, save_group};
+use crate::attempted::Abort;
 use crate::parking::ParkedPages;
 use crate::shared_memory::SharedMemory;
 use crate::{Error, Options};
@@ -93,16 +94,18 @@ impl<'a> HostSnapshot<'a> {
         self.found.name.at
     }
 
-    pub(crate) fn restore_common(&self, shared: &mut SharedMemory) -> Result<(), Error> {
-        self.found.restore_common(shared).map_err(|error| self.found.blame(error, self.cache))
+    pub(crate) fn restore_common(&self, shared: &mut SharedMemory) -> Result<(), Abort> {
+        self.found
+            .restore_common(shared)
+            .map_err(|error| self.found.blame(error.into(), self.cache))
     }
 
     /// Makes the host's processes. Returns what its next snapshot builds on.
-    pub(crate) fn restore(self, caller: Caller<'_>, host: HostId) -> Result<Index, Error> {
+    pub(crate) fn restore(self, caller: Caller<'_>, host: HostId) -> Result<Index, Abort> {
         let Found { name, index, reader } = &self.found;
         let restored = Restorer { reader, parking: None, at: name.at }
             .restore(&index.image.groups[0], Errand::new(caller, Doorbell(0), host));
-        restored.map_err(|error| self.found.blame(error, self.cache))?;
+        restored.map_err(|error| self.found.blame(error.into(), self.cache))?;
         Ok(self.found.index)
     }
 }

@@ -16,6 +16,7 @@ mod group;
 mod helpers;
 mod image;
 mod maker;
+mod meeting;
 mod pages;
 mod past;
 mod process;
@@ -40,6 +41,7 @@ use self::group::{Group, Saver};
 use self::pages::{PageReader, PageWriter};
 pub use self::process::count_own_pages;
 pub use self::run::{RunSnapshots, SnapshotReport};
+use crate::attempted::Abort;
 use crate::parking::ParkedPages;
 use crate::shared_memory::SharedMemory;
 use crate::{Change, Error, Options, guests};
@@ -144,14 +146,16 @@ impl Found {
         self.index.image.common.restore(shared, &self.reader).map_err(unusable)
     }
 
-    /// Returns what to report of an `error` that came while this was being restored, and sees that it can't come again.
-    fn blame(&self, error: Error, cache: &SnapshotCache) -> Error {
-        if matches!(error, Error::Interrupted | Error::Trace(_) | Error::Abandoned(Change::Pack(_)))
-        {
-            return error;
-        }
+    /// Returns what to make of an `abort` that came while this was being restored, and sees that it can't come again.
+    fn blame(&self, abort: Abort, cache: &SnapshotCache) -> Abort {
+        let cause = match abort {
+            Abort::Failed(Error::Interrupted | Error::Trace(_)) | Abort::Again(Change::Pack(_)) => {
+                return abort;
+            }
+            abort => abort.into_error().to_string(),
+        };
         cache.remove(self.name);
-        Change::AvoidSnapshot { at: self.name.at, cause: error.to_string() }.into()
+        Change::AvoidSnapshot { at: self.name.at, cause }.into()
     }
 }
 

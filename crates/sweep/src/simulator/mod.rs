@@ -62,6 +62,8 @@ pub enum Width {
 pub struct Manner {
     /// Whether it must be the first run of its process, and start from time zero, so that no earlier run can bear on it.
     pub is_cold: bool,
+    /// Whether an earlier try has had no result. A lost bet may have killed its process, so this one makes none.
+    pub is_second_try: bool,
     pub pack_mode: PackMode,
     pub keep: Keep,
     /// Whether a screen is a hunt's, and so lists its moments, and may skip the disk's controls.

@@ -112,10 +112,11 @@ impl Server {
         let origin = setting.origin.iter().filter(|_| spec.sees_origin).cloned();
         let source = origin.fold(self.source.get_or_insert_with(recorded).clone(), Source::or);
         let attempt = Attempt::new(&setting.scenario, spec.run.seed, source).map_err(of_run)?;
-        let Manner { pack_mode, keep, is_cold, is_hunted, gives_advice } = spec.manner;
+        let Manner { pack_mode, keep, is_cold, is_second_try, is_hunted, gives_advice } = spec.manner;
         let options = Options {
             workers: Some(workers_for(spec.width, attempt.resolved().world().host_count())),
             keeps_payloads: spec.definition.keeps_payloads,
+            makes_bets: !is_second_try,
             pack_mode,
             max_unpacked_hosts: pack_mode.is_packed().then_some(spec.max_unpacked_hosts),
             detail: match keep {

@@ -4,26 +4,25 @@
 //! packets that they have sent to their destinations' inbound queues, and their trace records to
 //! the sink.
 
+mod exchange;
+
 use std::mem::take;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidelock_protocol::mailbox::{Doorbell, Mailbox, Processes, TurnCommand, TurnReport};
+use tidelock_protocol::mailbox::{Doorbell, Processes};
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
+use crate::attempted::Abort;
 use crate::beats::{Holder, Metronome};
-use crate::cores;
 use crate::crowding::Mover;
 use crate::inbound::Due;
 use crate::parker::Parker;
-use crate::peers::Peers;
 use crate::router::Router;
-use crate::run_state::{MailboxAccess, RunState};
+use crate::run_state::RunState;
 use crate::scheduler::Turn;
-use crate::shared_memory::MailboxKey;
-use crate::spool::Deferral;
-use crate::{Change, Error, requests, traps};
+use crate::{LostBet, cores, traps};
 
 pub struct Worker<'a> {
     state: &'a RunState<'a>,
@@ -40,7 +39,7 @@ pub struct Worker<'a> {
     on_requests: Duration,
     /// The real time of all turns since the last pause, less their requests, which restoring makes too.
     busy: Duration,
-    /// The [`TurnCommand::trusted_peer`] of each of the turns.
+    /// The `TurnCommand::trusted_peer` of each of the turns.
     trusted_peers: Vec<HostId>,
     /// The hosts that have paused, and their own next events.
     paused: Vec<(HostId, Instant)>,
@@ -67,8 +66,6 @@ pub struct Worker<'a> {
 const WAKEUPS_PER_REPORT: u64 = 256;
 /// Packets are prefetched so many turns before they are copied.
 const TURNS_AHEAD: usize = 3;
-const COST_OF_A_TURN: Duration = Duration::from_micros(15);
-const COST_OF_A_RECORD: Duration = Duration::from_nanos(1200);
 
 impl<'a> Worker<'a> {
     /// Pins the calling thread.
@@ -102,7 +99,7 @@ impl<'a> Worker<'a> {
         }
     }
 
-    pub fn run(&mut self) -> Result<(), Error> {
+    pub fn run(&mut self) -> Result<(), Abort> {
         let state = self.state;
         self.mover.forker = state.shared.meet_forker(self.doorbell, state.cores.of(self.index));
         if let Some(snapshots) = state.snapshots {
@@ -119,7 +116,7 @@ impl<'a> Worker<'a> {
     }
 
     /// Takes turns until the run has come to a pause, or to its end.
-    fn take_all_turns(&mut self) -> Result<(), Error> {
+    fn take_all_turns(&mut self) -> Result<(), Abort> {
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
             if self.wakeups >= WAKEUPS_PER_REPORT {
@@ -131,7 +128,7 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn take_last_turns(&mut self) -> Result<(), Error> {
+    fn take_last_turns(&mut self) -> Result<(), Abort> {
         let state = self.state;
         let worker_of = |host: HostId| {
             state.placement.pack_of(host).unwrap_or(host.index()) % state.cores.workers()
@@ -141,7 +138,7 @@ impl<'a> Worker<'a> {
         if !state.is_interrupted() {
             state.early_starts.check_end(horizon)?;
             if own.iter().any(|host| state.hosts[host.index()].inbound.lock().reached > horizon) {
-                return Err(Change::RunNoHostAhead.into());
+                return Err(LostBet::PastTheEnd.into());
             }
         }
         let last = |&host| Turn {
@@ -161,7 +158,7 @@ impl<'a> Worker<'a> {
     }
 
     /// Reports on the last turns, and waits for new ones. False when the run is at its end.
-    fn next_turns(&mut self) -> Result<bool, Error> {
+    fn next_turns(&mut self) -> Result<bool, Abort> {
         let state = self.state;
         let scheduler = &state.scheduler;
         self.turns.clear();
@@ -222,7 +219,7 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn take_turns(&mut self, is_last: bool) -> Result<(), Error> {
+    fn take_turns(&mut self, is_last: bool) -> Result<(), Abort> {
         let mut metronome = Metronome::start();
         self.assign_mailboxes();
         self.may_defer = self.turns.len() == 1 && !is_last;
@@ -281,7 +278,7 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Extends the `turns` of clients until one of their [`Peers`] could reach them.
+    /// Extends the `turns` of clients until one of their [peers](crate::peers) could reach them.
     fn bet_on_peers(&mut self, turns: &mut [Turn]) {
         let state = self.state;
         self.trusted_peers.clear();
@@ -339,199 +336,5 @@ impl<'a> Worker<'a> {
         let guessed: Duration = self.costs.iter().map(|&(_, guess)| guess).sum();
         let factor = total.div_duration_f64(guessed);
         self.costs.iter_mut().for_each(|(_, cost)| *cost = cost.mul_f64(factor));
-    }
-
-    /// Finds and prefetches the packets for the turn with this `index` in the batch.
-    fn take_due(&mut self, index: usize, Turn { host, horizon, .. }: Turn, mailbox: Doorbell) {
-        let (slot, due) =
-            (&self.state.hosts[host.index()], &mut self.due[index % (TURNS_AHEAD + 1)]);
-        slot.inbound.lock().take_due(horizon, due);
-        let bytes = due.prefetch().min(4096);
-        self.state.shared.prefetch_inbox(mailbox, bytes);
-        if self.state.transcripts.is_some() {
-            slot.access.lock().unwritten.prefetch_room(bytes);
-        }
-    }
-
-    fn write_command(
-        &mut self,
-        index: usize,
-        Turn { host, horizon, lone_horizon, min_reply_delay, .. }: Turn,
-        mailbox: Doorbell,
-        next: Doorbell,
-        is_last: bool,
-    ) {
-        let state = self.state;
-        let cpu = state.cores.of(self.index);
-        let MailboxAccess {
-            key, cpu: host_cpu, is_trimmable, beats, unwritten, kept, peers, ..
-        } = &mut *state.hosts[host.index()].access.lock();
-        let last_cpu = match state.placement.processes.pack_at(mailbox) {
-            None => host_cpu.replace(cpu as u32),
-            // A pack's first mailbox names its process.
-            Some(pack) if mailbox == state.placement.doorbell_of(host) => {
-                state.pack_cpus[pack].lock().replace(cpu as u32)
-            }
-            Some(_) => Some(cpu as u32),
-        };
-        (*key, *is_trimmable) = (MailboxKey::new(mailbox), false);
-        let mailbox = state.shared.mailbox(key);
-        if last_cpu != Some(cpu as u32) {
-            cores::pin_guest(mailbox.report.pid, cpu);
-        }
-        let (is_last, worker, cpu) = (is_last.into(), self.doorbell, cpu as u32);
-        mailbox.report.status = TurnReport::NOT_YET;
-        *mailbox.beats.get_mut() = beats.count();
-        mailbox.command = TurnCommand {
-            horizon,
-            min_reply_delay,
-            is_last,
-            errand: 0,
-            has_more_packets: 0,
-            has_request: 0,
-            drops_packets: 0,
-            reaches_shell: 0,
-            host,
-            trusted_peer: self.trusted_peers[index],
-            next,
-            worker,
-            cpu,
-        };
-        let due = &mut self.due[index % (TURNS_AHEAD + 1)];
-        let next_arrival = state.deliver(host, due, mailbox, (unwritten, kept, peers));
-        if let Some(transcripts) = state.transcripts.filter(|_| is_last != 0) {
-            transcripts.end_packets(host, take(unwritten));
-        }
-        // A host that runs alone may go on past `horizon`, but not past a packet that it lacks.
-        mailbox.command.horizon = next_arrival.clamp(horizon, lone_horizon);
-        mailbox.command.reaches_shell = (mailbox.command.horizon > state.shell_time()).into();
-    }
-
-    /// Does what a host asks for in the middle of its turn. False if its turn is over.
-    fn serve(&mut self, host: HostId) -> Result<bool, Error> {
-        let state = self.state;
-        let slot = &state.hosts[host.index()];
-        let MailboxAccess { key, unwritten, kept, peers, .. } = &mut *slot.access.lock();
-        let mailbox = state.shared.mailbox(key);
-        if matches!(mailbox.report.status, TurnReport::PAUSED | TurnReport::STOPPED) {
-            return Ok(false);
-        }
-        if mailbox.report.status == TurnReport::CANNOT_BE_PACKED {
-            return Err(state.cannot_pack(host, mailbox.report.obstacle));
-        }
-        if mailbox.report.status == TurnReport::NEEDS_WORK_MEASURED {
-            return state.measurer.serve(state, host, kept, mailbox).map(|()| true);
-        }
-        if mailbox.report.status == TurnReport::TELLS_SHELL {
-            self.collect(host, mailbox, peers)?;
-            self.router.route(&mut self.expected)?;
-            return state.tell_shell(host, mailbox).map(|()| true);
-        }
-        if mailbox.report.status != TurnReport::NEEDS_EXCHANGE {
-            let (name, began) = (state.world.name(host), traps::wall_clock());
-            let served = state.on_inputs.time(|| {
-                requests::serve(state.shared, state.inputs, name, mailbox, &mut self.program)
-            });
-            self.on_requests += traps::wall_clock() - began;
-            return served;
-        }
-        self.collect(host, mailbox, peers)?;
-        self.router.route(&mut self.expected)?;
-        if mailbox.inbox.contents().is_empty() && mailbox.command.has_more_packets != 0 {
-            let due = &mut self.due[0];
-            slot.inbound.lock().take_due(Instant::ZERO, due);
-            due.prefetch();
-            state.deliver(host, due, mailbox, (unwritten, kept, peers));
-        }
-        Ok(true)
-    }
-
-    fn read_report(&mut self, turn: Turn, chain: Duration) -> Result<(), Error> {
-        let (state, host) = (self.state, turn.host);
-        let access = &mut *state.hosts[host.index()].access.lock();
-        access.beats.add(chain);
-        access.is_trimmable = true;
-        let mailbox = state.shared.mailbox(&mut access.key);
-        self.records += u64::from(mailbox.report.records);
-        self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
-        self.collect(host, mailbox, &mut access.peers)?;
-        let TurnReport { status, time, obstacle, client_sockets, .. } = mailbox.report;
-        if obstacle != 0 && !std::mem::replace(&mut access.is_unpackable, true) {
-            state.findings.lock().unpackable.push(host);
-        }
-        if turn.since < state.hosts[host.index()].start_window_end {
-            self.starts.push((self.costs.len() - 1, turn.since..mailbox.command.horizon));
-        }
-        if self.is_early {
-            state.early_starts.note_end_of_turn(turn, mailbox.command.horizon)?;
-        }
-        let horizon = mailbox.command.horizon;
-        let reached = match status {
-            TurnReport::PAUSED if time >= horizon => {
-                self.paused.push((host, time.min(state.next_turn_for_shell(horizon))));
-                horizon
-            }
-            TurnReport::STOPPED => {
-                self.stopped.push((host, time));
-                horizon.min(time + Span::from_nanos(1))
-            }
-            _ => return Err(state.damaged(host)),
-        };
-        if !state.bets.are_made() || turn.since == Instant::NEVER {
-            return Ok(());
-        }
-        access.peers.note_sockets(client_sockets, turn.since);
-        let mut inbound = state.hosts[host.index()].inbound.lock();
-        if horizon < turn.horizon && status == TurnReport::PAUSED {
-            // The host has written to a new peer, whose reply may precede what is left in the inbox.
-            let left = mailbox.inbox.contents();
-            self.router.post(left).ok_or_else(|| state.damaged(host))?;
-            inbound.requeue_overflow();
-            access.kept.take_back(left.len());
-            if let Some(transcripts) = state.transcripts {
-                transcripts.take_back(host, &mut access.unwritten, left.len());
-            }
-        }
-        inbound.reached = inbound.reached.max(reached);
-        if inbound.next_arrival() < reached && !state.is_interrupted() {
-            return Err(state.bets.lose());
-        }
-        Ok(())
-    }
-
-    /// Stores a host's records, or leaves that to a worker that has nothing else to do.
-    fn pass_on(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
-        let state = self.state;
-        if self.may_defer
-            && let Some(helper) = state.scheduler.spare_worker()
-            && let Deferral::Accepted { wants_help } = state.spool.defer(host, frames)
-        {
-            wants_help.then(|| state.parkers[helper].unpark());
-            return Ok(());
-        }
-        state.store(host, frames)
-    }
-
-    /// Empties a host's outbox and records.
-    fn collect(
-        &mut self,
-        host: HostId,
-        mailbox: &mut Mailbox,
-        peers: &mut Peers,
-    ) -> Result<(), Error> {
-        let state = self.state;
-        self.router.post(mailbox.outbox.contents()).ok_or_else(|| state.damaged(host))?;
-        if state.bets.follows_peers() {
-            peers.note_sent(state.world, host, mailbox.outbox.contents());
-        }
-        mailbox.outbox.clear();
-        if std::mem::take(&mut mailbox.report.has_frames) != 0 {
-            self.pass_on(host, mailbox.records.contents())?;
-            mailbox.records.clear();
-            if state.follows_output {
-                state.observers.drain_echo(mailbox);
-            }
-        }
-        Ok(())
     }
 }

@@ -1,6 +1,8 @@
 //! Snapshots of a whole run. All workers restore one before their first turns, and all meet to save one whenever the
 //! scheduler has come to a pause. Each takes one group after another.
 
+mod saving;
+
 use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
@@ -8,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Mutex, RwLock};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::world::World;
@@ -17,25 +19,21 @@ use tidelock_protocol::{HostId, Instant};
 use super::cache::{Draft, Index, Name};
 use super::errand::{Caller, Errand};
 use super::group::Group;
-use super::image::{Common, Image, Traffic};
+use super::image::Traffic;
 use super::maker::Maker;
-use super::pages::{Blob, PageWriter};
+use super::meeting::Meeting;
+use super::pages::Blob;
 use super::restore::Restorer;
-use super::{Family, Found, Snapshots, save_group, unusable};
-use crate::census::Census;
+use super::{Family, Found, Snapshots, unusable};
+use crate::attempted::Abort;
 use crate::parking::{ParkedPages, Thrift};
 use crate::placement::Pack;
 use crate::router::Router;
 use crate::run_state::RunState;
 use crate::shared_memory::SharedMemory;
 use crate::traps::wall_clock;
-use crate::{Change, Error, Options, Packing, WATCH_PERIOD, machine};
+use crate::{Change, Error, Options, Packing};
 
-/// About what it costs to save a run and to restore it once. See journal/snapshots.md.
-const COST_OF_A_PROCESS: Duration = Duration::from_micros(1500);
-const COST_OF_A_MIB: Duration = Duration::from_micros(3000);
-/// So many guests stand for all, in guessing that.
-const SAMPLE: usize = 256;
 /// A snapshot with fewer bytes of pages is copied whole, and none is left parked in its file.
 const MIN_PARKED_BYTES: u64 = 64 << 20;
 
@@ -94,32 +92,6 @@ struct Progress {
     hosts: Vec<(HostId, Traffic)>,
     report: SnapshotReport,
     thrift: Option<Thrift>,
-}
-
-/// A barrier that lets go of the workers when the attempt is aborted.
-#[derive(Default)]
-struct Meeting {
-    /// How often a worker has come, to this meeting and to all before.
-    arrivals: Mutex<usize>,
-    all_have_come: Condvar,
-}
-
-impl Meeting {
-    /// Returns when all workers have come, and the last has done `work`.
-    fn attend(&self, state: &RunState<'_>, work: impl FnOnce()) -> Result<(), Error> {
-        let mut arrivals = self.arrivals.lock();
-        *arrivals += 1;
-        let complete = arrivals.next_multiple_of(state.cores.workers());
-        if *arrivals == complete {
-            work();
-            self.all_have_come.notify_all();
-        }
-        while *arrivals < complete {
-            state.check()?;
-            self.all_have_come.wait_for(&mut arrivals, WATCH_PERIOD);
-        }
-        state.check()
-    }
 }
 
 impl<'a> RunSnapshots<'a> {
@@ -210,33 +182,37 @@ impl<'a> RunSnapshots<'a> {
     }
 
     /// No guest has been launched yet.
-    pub fn restore_common(&self, shared: &mut SharedMemory) -> Result<(), Error> {
+    pub fn restore_common(&self, shared: &mut SharedMemory) -> Result<(), Abort> {
         let found = self.found.read();
         let Some(found) = &*found else { return Ok(()) };
         if let Some((_, number)) = self.parked_in {
             ParkedPages::offer_snapshot(shared, found.reader.file(number));
         }
-        found.restore_common(shared).map_err(|error| self.blame(error, shared))
+        found.restore_common(shared).map_err(|error| self.blame(error.into(), shared))
     }
 
-    /// Returns what to report of an `error` that has ended the attempt.
-    pub fn blame(&self, error: Error, shared: &SharedMemory) -> Error {
+    /// Returns what to make of the `abort` that has ended the attempt.
+    pub fn blame(&self, abort: Abort, shared: &SharedMemory) -> Abort {
         if let Some((name, _)) = self.parked_in
             && shared.control_block().parking.is_snapshot_damaged.load(Relaxed) != 0
-            && matches!(error, Error::GuestLost(_))
+            && matches!(abort, Abort::Failed(Error::GuestLost(_)))
         {
             self.wanted.cache.remove(name);
             return Change::AvoidSnapshot { at: name.at, cause: "a page is damaged".into() }.into();
         }
-        match (error, &*self.found.read_recursive()) {
-            (Error::Machine(cause) | Error::OverBudget(cause), _) if self.is_in_use => {
+        match (abort, &*self.found.read_recursive()) {
+            (Abort::Failed(Error::Machine(cause) | Error::OverBudget(cause)), _)
+                if self.is_in_use =>
+            {
                 Change::UseNoSnapshots { cause }.into()
             }
-            (error, Some(found)) => found.blame(error, self.wanted.cache),
-            (Error::Guest(cause) | Error::GuestLost(cause), None) if self.doubts_guests => {
+            (abort, Some(found)) => found.blame(abort, self.wanted.cache),
+            (Abort::Failed(Error::Guest(cause) | Error::GuestLost(cause)), None)
+                if self.doubts_guests =>
+            {
                 Change::UseNoSnapshots { cause }.into()
             }
-            (error, None) => error,
+            (abort, None) => abort,
         }
     }
 
@@ -260,23 +236,13 @@ impl<'a> RunSnapshots<'a> {
             .inspect(|progress| progress.maker.iter().for_each(Maker::give_sign_of_life));
     }
 
-    /// The sink is being given these `frames`.
-    pub fn keep_records(&self, host: HostId, frames: &[u8]) {
-        if let Some(draft) = self.draft.read().as_ref().filter(|_| self.wanted.keeps_records) {
-            match draft.pages.store_bytes(frames) {
-                Ok(blob) => self.records[host.index()].lock().push(blob),
-                Err(cause) => self.progress.lock().fail(&cause),
-            }
-        }
-    }
-
     /// Gives `work` the groups that no other worker takes, each with its number and its hosts.
     fn share_groups(
         &self,
         state: &RunState<'_>,
         worker: usize,
-        mut work: impl FnMut(usize, &[HostId], Errand<'_>) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        mut work: impl FnMut(usize, &[HostId], Errand<'_>) -> Result<(), Abort>,
+    ) -> Result<(), Abort> {
         let caller = Caller {
             shared: state.shared,
             worker,
@@ -307,7 +273,7 @@ impl<'a> RunSnapshots<'a> {
         state: &RunState<'_>,
         worker: usize,
         router: &mut Router<'_>,
-    ) -> Result<(), Error> {
+    ) -> Result<(), Abort> {
         let found = self.found.read();
         let Some(Found { name, index, reader }) = &*found else { return Ok(()) };
         let load = |blob| reader.load_bytes(blob).map_err(unusable);
@@ -335,182 +301,12 @@ impl<'a> RunSnapshots<'a> {
         })?;
         reader.helpers.lend(state.cores.of(worker));
         drop(found);
-        self.meeting.attend(state, || {
+        Ok(self.meeting.attend(state, || {
             *self.found.write() = None;
             let mut progress = self.progress.lock();
             progress.report.restoring = wall_clock() - progress.began;
             progress.thrift = None;
-        })
-    }
-
-    /// Each worker calls this when it gets no more turns, with the real time of those since the last pause. Returns
-    /// whether this was only a pause. Every worker gets the same answer.
-    pub fn pause(
-        &self,
-        state: &RunState<'_>,
-        worker: usize,
-        busy: Duration,
-    ) -> Result<bool, Error> {
-        self.progress.lock().busy += busy;
-        self.meeting.attend(state, || {
-            self.next_group.store(0, Relaxed);
-            let is_pause = state.scheduler.will_only_pause() && !state.is_interrupted();
-            self.is_pause.store(is_pause, Relaxed);
-            self.is_saving.store(is_pause && self.is_worth_saving(state), Relaxed);
-        })?;
-        if !self.is_pause.load(Relaxed) {
-            return Ok(false);
-        }
-        if self.is_saving.load(Relaxed) {
-            self.share_groups(state, worker, |number, hosts, errand| {
-                self.save(state, number, hosts, errand)
-            })?;
-            self.draft
-                .read()
-                .iter()
-                .for_each(|draft| draft.pages.helpers.lend(state.cores.of(worker)));
-        }
-        self.meeting.attend(state, || self.end_pause(state)).map(|()| true)
-    }
-
-    fn is_worth_saving(&self, state: &RunState<'_>) -> bool {
-        let mut progress = self.progress.lock();
-        (progress.began, progress.thrift) = (wall_clock(), Some(Thrift::begin()));
-        if state.scheduler.has_stopped_host() || progress.report.failure.is_some() {
-            return false;
-        }
-        if progress.busy < progress.cost {
-            return false;
-        }
-        let mut census = Census::sampled(std::process::id(), SAMPLE);
-        census.measure(0);
-        let bytes = census.guests_bytes() + state.parked.bytes(0);
-        if !self.wanted.saves_at_any_cost {
-            progress.cost = COST_OF_A_PROCESS * census.guest_count() as u32
-                + COST_OF_A_MIB * (bytes >> 20) as u32;
-        }
-        let name = self.family.name(progress.next_pause());
-        let is_new_twin = |other: &Name| {
-            (other.at, other.past) == (name.at, name.past) && !progress.passed_over.contains(other)
-        };
-        if progress.busy < progress.cost
-            || self.wanted.cache.list(name.family).iter().any(is_new_twin)
-        {
-            return false;
-        }
-        self.draft.read().iter().for_each(|draft| draft.pages.expect(bytes));
-        true
-    }
-
-    fn save(
-        &self,
-        state: &RunState<'_>,
-        number: usize,
-        hosts: &[HostId],
-        errand: Errand<'_>,
-    ) -> Result<(), Error> {
-        hosts.iter().try_for_each(|&host| state.store(host, &[]))?;
-        let draft = self.draft.read();
-        let writer = &draft.as_ref().expect("there is a draft unless something has failed").pages;
-        let saved = save_group(errand, writer, &state.parked)?.and_then(|group| {
-            let traffic =
-                hosts.iter().map(|&host| Ok((host, self.save_traffic(state, host, writer)?)));
-            Ok((group, traffic.collect::<io::Result<Vec<_>>>()?))
-        });
-        let mut progress = self.progress.lock();
-        match saved {
-            Ok((group, traffic)) => {
-                progress.groups.push((number, group));
-                progress.hosts.extend(traffic);
-            }
-            Err(cause) => {
-                progress.fail(&cause);
-                self.next_group.store(state.hosts.len(), Relaxed);
-            }
-        }
-        Ok(())
-    }
-
-    fn save_traffic(
-        &self,
-        state: &RunState<'_>,
-        host: HostId,
-        writer: &PageWriter,
-    ) -> io::Result<Traffic> {
-        let (slot, mut transcript) = (&state.hosts[host.index()], Vec::new());
-        if let Some(transcripts) = state.transcripts {
-            transcripts.read_packets(host, &slot.access.lock().unwritten, |piece| {
-                writer.store_bytes(piece).map(|blob| transcript.push(blob))
-            })?;
-        }
-        let in_flight = writer.store_bytes(&slot.inbound.lock().frames())?;
-        Ok(Traffic { records: self.records[host.index()].lock().clone(), in_flight, transcript })
-    }
-
-    fn end_pause(&self, state: &RunState<'_>) {
-        let (mut draft, mut progress) = (self.draft.write(), self.progress.lock());
-        let at = progress.times.pop_front().expect("the scheduler has paused for it");
-        if let Some(full) =
-            draft.take_if(|_| self.is_saving.load(Relaxed) && progress.report.failure.is_none())
-        {
-            match self.publish(state, full, at, &mut progress) {
-                Ok(index) => {
-                    progress.report.saved_at.push(at);
-                    progress.report.saved_bytes = index.image.pages().count() as u64 * PAGE_BYTES;
-                    progress.busy = Duration::ZERO;
-                    *draft = progress.next_draft(&self.family, Some(&index));
-                }
-                Err(cause) => progress.fail(&cause),
-            }
-        }
-        if progress.times.is_empty() || progress.report.failure.is_some() {
-            (*draft, progress.maker) = (None, None);
-        }
-        (progress.groups, progress.hosts) = Default::default();
-        progress.thrift = None;
-        self.is_saving.store(false, Relaxed);
-        let took = wall_clock() - progress.began;
-        progress.report.saving += took;
-        match progress.times.is_empty()
-            && self.wanted.ends_after_saving
-            && progress.report.saved_at.last() == Some(&at)
-        {
-            true => state.abort(Change::RestoreSaved.into()),
-            false => state.go_on_until(progress.next_pause()),
-        }
-    }
-
-    /// Parking all the copies of shared pages would take longer than most snapshots save.
-    fn require_room_to_restore(&self, groups: &[(usize, Group)]) -> io::Result<()> {
-        let bytes: u64 = groups.iter().map(|(_, group)| group.unshared_bytes()).sum();
-        if bytes <= self.memory_budget_bytes.unwrap_or(u64::MAX).min(machine::spare_memory_bytes())
-        {
-            return Ok(());
-        }
-        Err(io::Error::other(format!(
-            "restoring it would take {} MiB more memory, for the pages that forked processes share",
-            bytes >> 20
-        )))
-    }
-
-    fn publish(
-        &self,
-        state: &RunState<'_>,
-        draft: Draft,
-        at: Instant,
-        progress: &mut Progress,
-    ) -> io::Result<Index> {
-        self.require_room_to_restore(&progress.groups)?;
-        progress.groups.sort_by_key(|&(number, _)| number);
-        progress.hosts.sort_by_key(|&(host, _)| host);
-        let image = Image {
-            common: Common::save(state.shared, state.inputs, &draft.pages)?,
-            packs: state.placement.packs.clone(),
-            groups: progress.groups.drain(..).map(|(_, group)| group).collect(),
-            hosts: progress.hosts.drain(..).map(|(_, traffic)| traffic).collect(),
-            note: Blob::default(),
-        };
-        self.wanted.cache.publish(draft, self.family.name(at), image)
+        })?)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A stranger's run, bundle, store or image gets no command run, and none of the user's files.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
@@ -411,11 +411,22 @@ fn no_variant_of_a_strangers_run_is_shown_an_unlisted_file() {
     let bench = Bench::default();
     bench.write("key", SECRET);
     bench.run(&alone("/bin/cat", "/scenario/absent"), "run", "").expect(1);
-    bench.write("variant", alone("/bin/cat", "/scenario/key"));
     // The trials and the result are all made in this way.
-    bench.tidelock("run-for-shrink run variant small").expect(1).says("/scenario/key");
+    let try_variant = |allow_checkers: bool| {
+        let request = json!({
+            "original": OsString::from("run"),
+            "out": OsString::from("small"),
+            "text": alone("/bin/cat", "/scenario/key"),
+            "allow_checkers": allow_checkers,
+        });
+        bench.write("request", request.to_string());
+        let mut child = Command::new("sh");
+        child.args(["-c", r#"exec "$0" run-for variant < request"#]).arg(binary("tidelock"));
+        execute(child.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)))
+    };
+    try_variant(false).expect(1).says("/scenario/key");
     assert!(!bench.path("small").exists());
-    bench.tidelock("run-for-shrink --allow-checkers run variant small").expect(0);
+    try_variant(true).expect(0);
 }
 
 #[test]

@@ -638,7 +638,7 @@ fn a_sweep_runs_the_seed_of_a_layer_once_on_each_machine() {
         sweep.args("-f -b execve -e trace=execve -o calls".split(' ')).arg(binary("tidelock"));
         sweep.args(arguments.split(' ')).current_dir(bench.path(""));
         execute(sweep.env("XDG_CACHE_HOME", bench.path(Bench::CACHE))).expect(0);
-        fs::read_to_string(bench.path("calls")).unwrap().contains("run-for-worker")
+        fs::read_to_string(bench.path("calls")).unwrap().contains(r#""run-for", "worker""#)
     };
     let with_scenario = &format!("{SWEEP} 1..2");
     assert!(!runs(with_scenario));

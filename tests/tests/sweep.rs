@@ -258,7 +258,7 @@ fn a_seed_is_the_same_after_others_as_in_a_new_process_with_no_cache() {
     sweep.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
     execute(sweep.args(["--rerun-percent", "0"])).expect(0);
     let starts = fs::read_to_string(bench.path("starts")).unwrap();
-    assert!((1..6).contains(&starts.matches("run-for-worker").count()), "{starts}");
+    assert!((1..6).contains(&starts.matches(r#""run-for", "worker""#).count()), "{starts}");
 
     for seed in 1..=12 {
         fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();

@@ -6,6 +6,7 @@ mod arguments;
 mod attempt;
 mod attendant;
 mod checkers;
+mod children;
 mod commands;
 mod console;
 mod default_names;
@@ -32,6 +33,7 @@ use std::sync::LazyLock;
 use clap::{FromArgMatches, Parser, Subcommand};
 pub use tidelock_engine::Build;
 
+use crate::children::Role;
 use crate::error::{Error, Exit, Result};
 
 const AFTER_HELP: &str = "\
@@ -102,12 +104,8 @@ enum Command {
 
     #[command(hide = true)]
     WithDriver(commands::with_driver::WithDriver),
-    #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
-    RunForWorker(checkers::Checkers),
-    #[command(name = commands::coverage::CHILD_COMMAND, hide = true)]
-    RunForCoverage,
-    #[command(name = variants::CHILD_COMMAND, hide = true)]
-    RunForShrink(variants::Child),
+    #[command(subcommand, name = tidelock_runner::children::COMMAND, hide = true)]
+    RunFor(Role),
     #[command(name = tidelock_debug::CLEAN_COMMAND, hide = true)]
     CleanForGdb,
 }
@@ -158,10 +156,7 @@ impl Command {
             Self::Known(command) => command.execute(),
             Self::Fetch(command) => command.execute(),
             Self::Collect(command) => command.execute(),
-            Self::RunForWorker(checkers) => {
-                Ok(tidelock_sweep::serve_parent(checkers.allow_checkers).map(|()| Exit::Passed)?)
-            }
-            Self::RunForShrink(command) => command.execute(),
+            Self::RunFor(role) => role.execute(),
             Self::CleanForGdb => Ok(tidelock_debug::clean_for_gdb().map(|()| Exit::Passed)?),
             Self::Explain(command) => command.execute(),
             Self::Shrink(command) => command.execute(),
@@ -171,7 +166,6 @@ impl Command {
             Self::Doctor(command) => command.execute(),
             Self::Report(command) => command.execute(),
             Self::Coverage(command) => command.execute(),
-            Self::RunForCoverage => commands::coverage::serve_parent(),
             Self::Schema(command) => command.execute(),
             Self::Completions(command) => command.execute(),
         }
@@ -184,7 +178,7 @@ fn start_threads(command: &Command) -> Result<()> {
         // It starts them when it has read the scenario.
         Command::Run(_) => return Ok(()),
         Command::Replay(replay) => replay.run_options.helper_threads(),
-        Command::CleanForGdb | Command::RunForCoverage | Command::RunForShrink(_) => Some(1),
+        Command::CleanForGdb | Command::RunFor(Role::Variant | Role::Coverage) => Some(1),
         #[cfg(feature = "fleet")]
         Command::Cluster(_) | Command::Fleet(_) => Some(1),
         #[cfg(feature = "fleet")]
@@ -194,7 +188,7 @@ fn start_threads(command: &Command) -> Result<()> {
     // Zero stands for Rayon's own choice.
     let threads = rayon::ThreadPoolBuilder::new().num_threads(count.unwrap_or(0));
     // A sweep's child mostly has one such thread. Handing it each small task costs more than the task.
-    let is_child = matches!(command, Command::RunForWorker(_));
+    let is_child = matches!(command, Command::RunFor(Role::Worker(_)));
     let threads = if is_child { threads.use_current_thread() } else { threads };
     threads.build_global().map_err(Error::no_thread)
 }

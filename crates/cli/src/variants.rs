@@ -1,18 +1,22 @@
 //! What `shrink` and `explain` share: one failure of a stored run, and a way to run variants of its
 //! scenario in child processes.
 
+use std::ffi::OsString;
 use std::fmt::Display;
+use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::Stdio;
 
+use serde::{Deserialize, Serialize};
 use tempfile::tempdir_in;
 use tidelock_engine::Error::Interrupted;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Source;
 use tidelock_protocol::Instant;
 use tidelock_runner::{
-    Attempt, Finished, Options, PackMode, Recipe, Recording, Snapshots, screens_pay, source_of,
+    Attempt, Finished, Options, PackMode, Recipe, Recording, Snapshots, children, screens_pay,
+    source_of,
 };
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::{Cast, Launcher, Manner};
@@ -26,8 +30,8 @@ use crate::output::advise;
 use crate::own_files::{OwnFiles, SYSTEM_FOLDERS};
 use crate::{attempt, provenance};
 
-/// The subcommand of this program that is [`Child`].
-pub const CHILD_COMMAND: &str = "run-for-shrink";
+/// The role of the [`children`] that call [`serve_parent`].
+pub const CHILD_ROLE: &str = "variant";
 /// By default, the runs that are going at once have at most this many hosts between them.
 const MAX_HOSTS: usize = 8000;
 /// The variants of a run with this many hosts are packed, so that many fit the machine at once.
@@ -192,62 +196,56 @@ impl Case {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
         let jobs = self.jobs.map_or((MAX_HOSTS / hosts).clamp(1, processors), usize::from);
         let processors = self.jobs.map_or(processors, usize::from);
-        let (original, is_trusted) = (self.run.folder(), self.checkers.allow_checkers);
-        let command = |manner: &Path, scenario: &Path, out: &Path| {
-            let mut command = Command::new("/proc/self/exe");
-            command.args([CHILD_COMMAND, "--manner"]).arg(manner);
-            command.args((hosts >= MIN_PACKED_HOSTS).then_some("--pack"));
-            command.args(are_screens.then_some("--screen"));
-            command.args(is_trusted.then_some("--allow-checkers"));
-            command.arg("--").args([original, scenario, out]);
-            command
+        let start = |manner: Manner, text: String, out: &Path, said: File| {
+            let request = Request {
+                original: self.run.folder().into(),
+                out: out.into(),
+                text,
+                manner,
+                is_packed: hosts >= MIN_PACKED_HOSTS,
+                is_screen: are_screens,
+                allow_checkers: self.checkers.allow_checkers,
+            };
+            let mut command = children::command(CHILD_ROLE);
+            command.stdout(Stdio::null()).stderr(said);
+            children::start(command, &request)
         };
         let is_interrupted = &*attempt::interruption()?;
-        Ok(work(Launcher { command: &command, scratch, jobs, processors, is_interrupted }))
+        Ok(work(Launcher { start: &start, scratch, jobs, processors, is_interrupted }))
     }
 }
 
-/// Runs one of the scenarios that `shrink` or `explain` tries, into a folder that will be thrown away.
-#[derive(clap::Args)]
-pub struct Child {
-    original: PathBuf,
-    scenario: PathBuf,
-    out: PathBuf,
-    /// A file with a `Manner`, in JSON
-    #[arg(long)]
-    manner: Option<PathBuf>,
-    // Internal: it is given from `MIN_PACKED_HOSTS` hosts on, so that more trials fit at once. That
-    // gain was not measured. `PackOptions::pack` says why it is otherwise off. See
-    // journal/packing.md.
-    #[arg(long)]
-    pack: bool,
-    // Internal: `Options::is_screen` says what it gains, and why it is otherwise off.
-    #[arg(long)]
-    screen: bool,
-    #[command(flatten)]
-    checkers: Checkers,
+/// One of the scenarios that `shrink` or `explain` tries, and the folder for its run, which will be thrown away.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Request {
+    original: OsString,
+    out: OsString,
+    text: String,
+    manner: Manner,
+    is_packed: bool,
+    is_screen: bool,
+    allow_checkers: bool,
 }
 
-impl Child {
-    pub fn execute(self) -> Result<Exit> {
-        let (original, text) =
-            (Run::open(&self.original)?, std::fs::read_to_string(&self.scenario)?);
-        let manner = self.manner.map(std::fs::read).transpose()?;
-        let manner = manner.map(|json| serde_json::from_slice::<Manner>(&json));
-        let manner = manner.transpose().map_err(std::io::Error::from)?.unwrap_or_default();
-        let (workers, durability) = (Some(1 + manner.more_workers), Durability::Scratch);
-        let pack_mode = match self.pack {
-            true if manner.is_screened => PackMode::Unconfirmed,
-            true => PackMode::Confirmed,
-            false => PackMode::Never,
-        };
-        let until = manner.until.unwrap_or(Instant::NEVER);
-        let is_screen = self.screen;
-        let options =
-            Options { workers, durability, pack_mode, until, is_screen, ..Options::default() };
-        run_variant(&original, &text, self.checkers, &self.out, options, &manner)
-            .map(|_| Exit::Passed)
-    }
+pub fn serve_parent() -> Result<()> {
+    let Request { original, out, text, manner, is_packed, is_screen, allow_checkers } =
+        children::only_request()?;
+    let pack_mode = match (is_packed, manner.is_screened) {
+        (false, _) => PackMode::Never,
+        (true, false) => PackMode::Confirmed,
+        (true, true) => PackMode::Unconfirmed,
+    };
+    let options = Options {
+        workers: Some(1 + manner.more_workers),
+        durability: Durability::Scratch,
+        until: manner.until.unwrap_or(Instant::NEVER),
+        pack_mode,
+        is_screen,
+        ..Options::default()
+    };
+    let (original, checkers) = (Run::open(original.as_ref())?, Checkers { allow_checkers });
+    run_variant(&original, &text, checkers, out.as_ref(), options, &manner).map(drop)
 }
 
 /// Runs the scenario `text` with the original's checkers and inputs, and this machine's other files.

@@ -9,6 +9,7 @@ mod attempt;
 mod bundle;
 mod cause;
 mod checks;
+pub mod children;
 mod claims;
 mod contract;
 mod controls;

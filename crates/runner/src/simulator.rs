@@ -19,7 +19,13 @@ use crate::{Profile, Result, controls};
 /// Is told what a run is busy with, to show its progress.
 pub trait Onlooker: Sync {
     /// A worker has been found waiting for this host. Each is asked some twenty times a second.
-    fn has_turn(&self, host: &str, last_line: Option<&[u8]>);
+    fn has_turn(&self, _host: &str, _last_line: Option<&[u8]>) {}
+
+    /// If not, workers are spared the asking.
+    fn heeds_turns(&self) -> bool {
+        true
+    }
+
     fn begins_again(&self, reason: &str);
 }
 
@@ -157,7 +163,7 @@ impl Simulator<'_> {
         let writer = Writer::with_detail(self.out, table, detail)?;
         let profiler = options.is_profiled.then(Profiler::start);
         let hinted = self.plan.hints.mark(world, self.plan.findings, options);
-        let on_sample = self.onlooker.map(|onlooker| {
+        let on_sample = self.onlooker.filter(|onlooker| onlooker.heeds_turns()).map(|onlooker| {
             move |Sample { host, last_line }| {
                 // A wild write may have changed the number.
                 if host.index() < world.host_count() {

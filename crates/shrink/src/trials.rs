@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ExitStatus};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -31,8 +32,8 @@ const UNCONFINED: i32 = 1;
 /// How variants are run.
 #[derive(Clone, Copy)]
 pub struct Launcher<'a> {
-    /// The command that is given the paths of a [`Manner`] and of a scenario, and of the folder for its run.
-    pub command: &'a (dyn Fn(&Path, &Path, &Path) -> Command + Sync),
+    /// Starts the child for a scenario's text, with the folder for its run and the file for its messages.
+    pub start: &'a (dyn Fn(Manner, String, &Path, File) -> io::Result<Child> + Sync),
     pub scratch: &'a Path,
     /// How many at once.
     pub jobs: usize,
@@ -48,7 +49,7 @@ impl Launcher<'_> {
     }
 }
 
-/// How one variant is run. The child is given it as a file of JSON, with `--manner`.
+/// How one variant is run.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manner {
     /// Whether packed hosts are spared the second run that would make it a result.
@@ -252,15 +253,11 @@ impl<'a> Trials<'a> {
         read: impl FnOnce(&Run) -> Result<T>,
     ) -> Result<Launched<T>> {
         let folder = tempfile::tempdir_in(self.launcher.scratch)?;
-        let [scenario, how, out, said] =
-            ["scenario.yaml", "manner.json", "run", "said"].map(|name| folder.path().join(name));
+        let [out, said] = ["run", "said"].map(|name| folder.path().join(name));
         let snapshot_folder = Some(self.launcher.scratch.join("snapshots"));
         let manner = Manner { snapshot_folder, ..manner.clone() };
-        fs::write(&how, serde_json::to_vec(&manner).expect("it is plain data"))?;
-        fs::write(&scenario, text)?;
-        let mut command = (self.launcher.command)(&how, &scenario, &out);
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&said)?);
-        let Some(status) = self.wait(command.spawn()?, is_needless)? else {
+        let child = (self.launcher.start)(manner, text, &out, File::create(&said)?)?;
+        let Some(status) = self.wait(child, is_needless)? else {
             return Ok(Launched::Needless);
         };
         let launched = match status.code() {

@@ -51,7 +51,7 @@ pub use choice::Choice;
 pub use proposal::Proposal;
 pub use repair::repair;
 pub use runner::{Runner, Setup};
-pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
+pub use simulator::{CHILD_ROLE, ChildProcess, serve_parent};
 pub use submitter::{Guide, Inquiry, Placement, Settled, Submitter, Workers};
 pub use tidelock_dispatch::backpressure::{Activity, Bottleneck};
 pub use tidelock_engine::machine::cpu_of_family;

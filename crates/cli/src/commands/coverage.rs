@@ -1,14 +1,12 @@
-use std::io::{self, BufRead, BufReader, Seek};
+use std::io::{self, BufRead, BufReader};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use tidelock_coverage::{Counter, Coverage};
-use tidelock_runner::{Attempt, CoverageRunner};
+use tidelock_runner::{Attempt, CoverageRunner, children};
 use tidelock_sweep::{CopiedInputs, Definition, RunName, Sweep};
 use tidelock_trace::Digest;
 use tidelock_untrusted::private::temporary_folder;
@@ -18,7 +16,7 @@ use crate::output::{self, advise, note};
 use crate::sweeping::{StoreAddress, default_cache, findings};
 use crate::{attempt, original};
 
-pub const CHILD_COMMAND: &str = "run-for-coverage";
+pub const CHILD_ROLE: &str = "coverage";
 
 /// Runs are made side by side only while they start no more processes than this together.
 const MAX_PROCESSES: u64 = 2048;
@@ -170,27 +168,18 @@ struct Work {
 }
 
 impl Work {
-    /// Has a child do one share. It prints an empty line for each run, and then its coverage.
+    /// Has a child do one share. It replies with `None` after each run, and then with its coverage.
     fn delegate(&self, share: usize, count_run: &dyn Fn()) -> Result<Coverage> {
-        let mut request = tempfile::tempfile()?;
-        io::Write::write_all(
-            &mut request,
-            &serde_json::to_vec(&(self, share)).map_err(io::Error::from)?,
-        )?;
-        request.rewind()?;
-        let mut child = Command::new("/proc/self/exe")
-            .arg(CHILD_COMMAND)
-            .stdin(request)
-            .stdout(Stdio::piped())
-            .spawn()?;
-        let mut lines = BufReader::new(child.stdout.take().expect("it is piped"))
-            .lines()
-            .map_while(io::Result::ok);
-        let answer = lines.find(|line| line.is_empty().then(count_run).is_none());
-        let exit = match (child.wait()?.code(), answer) {
-            (Some(0), Some(answer)) => {
-                return Ok(serde_json::from_str(&answer).map_err(io::Error::from)?);
+        let mut child = children::start(children::command(CHILD_ROLE), &(self, share))?;
+        let mut answer = None;
+        for line in BufReader::new(child.stdout.take().expect("it is piped")).lines() {
+            match serde_json::from_str(&line?) {
+                Ok(None) => count_run(),
+                reply => answer = reply.ok().flatten(),
             }
+        }
+        let exit = match (child.wait()?.code(), answer) {
+            (Some(0), Some(coverage)) => return Ok(coverage),
             (Some(1), _) => Exit::Failed,
             _ => Exit::NoResult,
         };
@@ -199,10 +188,8 @@ impl Work {
 }
 
 /// The child's side of [`Work::delegate`].
-pub fn serve_parent() -> Result<Exit> {
-    set_parent_process_death_signal(Some(Signal::TERM)).map_err(io::Error::from)?;
-    let (work, share): (Work, usize) =
-        serde_json::from_reader(io::stdin().lock()).map_err(io::Error::from)?;
+pub fn serve_parent() -> Result<()> {
+    let (work, share): (Work, usize) = children::only_request()?;
     let (mut replays, source) =
         (Replays::new(Some(work.workers))?, work.inputs.clone().into_source());
     for (run, digest) in work.runs.iter().skip(share).step_by(work.shares) {
@@ -212,13 +199,9 @@ pub fn serve_parent() -> Result<Exit> {
             Attempt::new(&scenario, run.seed, source.clone())?,
             *digest,
         )?;
-        output::conclude(Exit::Passed, "")?;
+        children::reply(&None::<Coverage>)?;
     }
-    let coverage = replays.counter.finish();
-    output::write_file("-".as_ref(), |out| {
-        Ok(serde_json::to_writer(out, &coverage).map_err(io::Error::from)?)
-    })?;
-    Ok(Exit::Passed)
+    Ok(children::reply(&Some(replays.counter.finish()))?)
 }
 
 struct Replays {

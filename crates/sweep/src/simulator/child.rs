@@ -16,7 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidelock_engine::machine::{cpu_of_tree, memory_kills};
 use tidelock_engine::memory::Census;
 use tidelock_inputs::Listing;
-use tidelock_runner::Saving;
+use tidelock_runner::{Saving, children};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
 use tokio::sync::Notify;
@@ -27,8 +27,8 @@ use super::{Ending, Lack, RunSpec, Simulator};
 use crate::admission::{JobSlot, Usage};
 use crate::{Definition, blocking};
 
-/// The subcommand of this program that calls [`super::serve_parent`].
-pub const CHILD_COMMAND: &str = "run-for-worker";
+/// The role of the [`children`] that call [`super::serve_parent`].
+pub const CHILD_ROLE: &str = "worker";
 
 const MEASURING_PERIOD: Duration = Duration::from_millis(250);
 /// A run is measured less often if that would take more than this share of its processors' time.
@@ -231,12 +231,11 @@ impl Child {
         spec: &RunSpec,
         guests_gone: &Notify,
     ) -> io::Result<(Ending, Option<Duration>)> {
-        let mut request = serde_json::to_vec(&Request {
+        let request = children::line_of(&Request {
             definition: if_new(&mut self.definition, &spec.definition),
             listing: if_new(&mut self.listing, &spec.listing),
             spec,
         })?;
-        request.push(b'\n');
         let kills_before = memory_kills();
         // If the child has died already, its status says more than this error would.
         self.requests.write_all(&request).await.ok();
@@ -253,6 +252,9 @@ impl Child {
                 self.endings.read_until(b'\n', &mut line).await?;
                 match serde_json::from_slice(&line) {
                     Ok(Message::GuestsGone) => guests_gone.notify_one(),
+                    Ok(Message::BeginsAgain(reason)) => {
+                        tracing::info!(seed = spec.run.seed, reason, "beginning the run again");
+                    }
                     Ok(Message::Advice(saving, text)) => advise(saving, &text),
                     Ok(Message::Ended(ending, cpu)) => {
                         return io::Result::Ok(Some((ending, Some(cpu))));
@@ -295,10 +297,8 @@ fn if_new<T>(sent: &mut Option<Arc<T>>, wanted: &Arc<T>) -> Option<Arc<T>> {
 }
 
 fn command(spec: &RunSpec) -> Command {
-    // This is still the same program after a rebuild has replaced the file.
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0("tidelock").arg(CHILD_COMMAND);
-    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut command = Command::from(children::command(CHILD_ROLE));
+    command.stderr(Stdio::piped());
     // In the parent's group, Ctrl-C would reach it first, and look like a crash.
     command.process_group(0).kill_on_drop(true);
     for (name, _) in std::env::vars_os() {

@@ -14,7 +14,7 @@ use tidelock_inputs::{ContentFolder, Listing};
 use tidelock_protocol::Instant;
 use tidelock_runner::PackMode;
 
-pub use self::child::{CHILD_COMMAND, ChildProcess};
+pub use self::child::{CHILD_ROLE, ChildProcess};
 pub use self::lack::Lack;
 pub use self::serve::serve_parent;
 use crate::admission::JobSlot;

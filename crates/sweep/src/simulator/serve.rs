@@ -1,20 +1,22 @@
-//! The child's side: a line of JSON on stdin for each run spec, and one on stdout for each [`Message`].
+//! The child's side: a request for each run spec, and [`Message`]s in reply.
 //!
 //! What outlives a run is the parsed scenario and the listing, which are immutable, and a pool of
 //! files by their hash. Each run gets new guests, new workers and new shared memory.
 
-use std::io::{self, BufRead, Write};
+use std::io;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tidelock_engine::Error::NeedsProcesses;
 use tidelock_engine::{reaped_cpu, unclaimed_processors};
 use tidelock_inputs::{ContentFolder, Listing, Source};
-use tidelock_runner::{Attempt, Options, Pace, Precedents, Saving, WarmState, own_cpu, source_of};
+use tidelock_runner::{
+    Attempt, Onlooker, Options, Pace, Precedents, Saving, WarmState, children, own_cpu, source_of,
+};
 use tidelock_scenario::{Branch, Scenario};
 use tidelock_trace::{Detail, Durability};
 
@@ -35,17 +37,23 @@ pub(super) struct Request<O> {
 pub(super) enum Message {
     /// A run on several workers needs them no more, nor its process ids.
     GuestsGone,
+    BeginsAgain(String),
     /// The user is told once of each kind.
     Advice(Saving, String),
     /// With all the processor time that the child and its own children have used since its last run.
     Ended(Ending, Duration),
 }
 
-impl Message {
-    fn send(&self) -> io::Result<()> {
-        let mut line = serde_json::to_vec(self)?;
-        line.push(b'\n');
-        io::stdout().write_all(&line)
+/// Tells the parent of restarts. If the parent has gone, the next message fails too.
+struct Reporter;
+
+impl Onlooker for Reporter {
+    fn heeds_turns(&self) -> bool {
+        false
+    }
+
+    fn begins_again(&self, reason: &str) {
+        _ = children::reply(&Message::BeginsAgain(reason.into()));
     }
 }
 
@@ -76,13 +84,12 @@ struct Setting {
 }
 
 pub fn serve_parent(allows_checkers: bool) -> io::Result<()> {
-    set_parent_process_death_signal(Some(Signal::KILL))?;
     let mut server = Server { allows_checkers, ..Server::default() };
     let mut reported_cpu = Duration::ZERO;
-    for line in io::stdin().lock().lines() {
-        let spec = server.accept(serde_json::from_str(&line?)?);
+    for request in children::requests(Signal::KILL)? {
+        let spec = server.accept(request?);
         let (ending, cpu) = (ending_of(server.run(&spec)), own_cpu() + reaped_cpu());
-        Message::Ended(ending, cpu - std::mem::replace(&mut reported_cpu, cpu)).send()?;
+        children::reply(&Message::Ended(ending, cpu - std::mem::replace(&mut reported_cpu, cpu)))?;
     }
     Ok(())
 }
@@ -112,7 +119,8 @@ impl Server {
         let origin = setting.origin.iter().filter(|_| spec.sees_origin).cloned();
         let source = origin.fold(self.source.get_or_insert_with(recorded).clone(), Source::or);
         let attempt = Attempt::new(&setting.scenario, spec.run.seed, source).map_err(of_run)?;
-        let Manner { pack_mode, keep, is_cold, is_second_try, is_hunted, gives_advice } = spec.manner;
+        let Manner { pack_mode, keep, is_cold, is_second_try, is_hunted, gives_advice } =
+            spec.manner;
         let options = Options {
             workers: Some(workers_for(spec.width, attempt.resolved().world().host_count())),
             keeps_payloads: spec.definition.keeps_payloads,
@@ -132,8 +140,8 @@ impl Server {
             durability: Durability::Scratch,
             ..Options::default()
         };
-        // If the parent has gone, the next message fails too.
-        let make_way = || _ = Message::GuestsGone.send();
+        let attempt = attempt.with_onlooker(&Reporter);
+        let make_way = || _ = children::reply(&Message::GuestsGone);
         let attempt =
             if spec.width.most() > 1 { attempt.on_guests_gone(&make_way) } else { attempt };
         let attempt = if is_hunted { attempt.with_precedents(&self.precedents) } else { attempt };
@@ -151,7 +159,7 @@ impl Server {
         for (saving, text) in
             pace.iter().flat_map(|pace| pace.advice(&setting.scenario, &run, &spec.out))
         {
-            _ = Message::Advice(saving, text).send();
+            _ = children::reply(&Message::Advice(saving, text));
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ stalls for 50 ms would do that to whichever process is running, but the stall it
 stretch since the process's previous look, it could reach the limit, or if a timed step has ended since that is not known to have been short.
 At first any timed step counted, on the guess that Tor has none. A preloaded library then found 14 to 71 in each Tor, which is about one for every second look.
 
-**What remains.** A stall of 400 ms still restarts a run, as does a shorter one that brings a key's stretch to 400 ms. To check such a host alone would take all its packets, 8.6 GB for this network.
+**What remained.** A stall of 400 ms still restarted a run, until [context switches told a stall from work](long-stall-restarts-run.md).
 
 **Test.** `unseen_time_matters_only_beside_enough_seen_work_or_a_timed_step` in `exposure.rs`. The tests of `automatic.rs` that starve a job of its ticks, and stop the engine, hold the other side.
 

@@ -152,6 +152,18 @@ fn a_job_is_counted_beside_that_neighbour_while_the_engine_is_stopped() {
 }
 
 #[test]
+fn a_stall_of_the_machine_is_not_taken_for_work() {
+    let bench = Bench::with_program("stalled_machine");
+    bench.run(&alone("./stalled_machine", ""), "run", "--workers 1").expect(0);
+    let mut stalled = Command::new(bench.path("stalled_machine"));
+    stalled.arg(binary("tidelock")).args(search_again(&bench)).current_dir(bench.path(""));
+    let stalled = execute(stalled.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
+    let said = stalled.expect(0).says("the machine has stalled").stderr;
+    assert!(!said.contains("began again"), "{said}");
+    assert_eq!(bench.digest("again"), bench.digest("run"));
+}
+
+#[test]
 fn a_thread_that_is_preempted_in_a_fence_keeps_its_registers() {
     Bench::with_program("patched")
         .run(&alone("./patched", "fences"), "run", "")

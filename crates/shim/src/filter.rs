@@ -73,6 +73,7 @@ const RULES: &[(Sysno, &[Condition])] = {
         (timer_create, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC]))]),
         (timer_settime, &[]),
         (clock_gettime, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CHARGED_CLOCK as u32]))]),
+        (getrusage, &[(0, OneOf(&[RUSAGE_THREAD]))]),
     ]
 };
 

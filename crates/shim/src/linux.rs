@@ -6,8 +6,8 @@ use core::ops::Range;
 use core::sync::atomic::Ordering::Relaxed;
 
 use linux_raw_sys::general::{
-    CLONE_PARENT, F_DUPFD, MADV_DOFORK, MADV_DONTFORK, MAP_FIXED, MAP_NORESERVE, SIGEV_SIGNAL,
-    SIGKILL, itimerspec, sigevent, timespec,
+    CLONE_PARENT, F_DUPFD, MADV_DOFORK, MADV_DONTFORK, MAP_FIXED, MAP_NORESERVE, RUSAGE_THREAD,
+    SIGEV_SIGNAL, SIGKILL, itimerspec, rusage, sigevent, timespec,
 };
 use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
 use syscalls::{Errno, Sysno};
@@ -256,6 +256,16 @@ pub fn clock_ns(clock: i32) -> i64 {
     // SAFETY: it writes only the time.
     unsafe { real!(clock_gettime, clock, &raw mut time) };
     time.tv_sec * 1_000_000_000 + time.tv_nsec
+}
+
+/// How often the calling thread has left its core, for any reason.
+pub fn context_switches() -> i64 {
+    // SAFETY: it is all integers, and the call writes only to it.
+    unsafe {
+        let mut usage: rusage = core::mem::zeroed();
+        real!(getrusage, RUSAGE_THREAD, &raw mut usage);
+        usage.ru_nvcsw + usage.ru_nivcsw
+    }
 }
 
 pub fn own_pid() -> u32 {

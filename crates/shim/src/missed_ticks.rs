@@ -6,6 +6,10 @@
 //!
 //! An engine that is stopped gives no beats. A look that finds so much unseen time that it could hide a limit has
 //! the run begin again, and each process takes a last look, at its own end or at the run's.
+//!
+//! A virtual machine that stalls also gives the running process time and no ticks, but the process does no work in that time.
+//! To miss a tick while it works, a process must be off its core when the tick comes. So no more ticks are made up for than
+//! the process has had context switches.
 
 use alloc::vec::Vec;
 use core::cell::Cell;
@@ -16,7 +20,7 @@ use linux_raw_sys::general::CLOCK_THREAD_CPUTIME_ID;
 use tidelock_protocol::Instant;
 use tidelock_protocol::counted::UnseenTime;
 
-use crate::linux::clock_ns;
+use crate::linux::{clock_ns, context_switches};
 use crate::process::{host, space, this};
 use crate::{host, mailbox, meter, pack, watchdog};
 
@@ -38,6 +42,8 @@ pub struct MissedTicks {
     lead_ns: AtomicI64,
     /// When the last tick was due, on the [`CHARGED_CLOCK`].
     last_due_ns: AtomicI64,
+    /// The process's context switches before the last look.
+    switches: AtomicI64,
 }
 
 impl MissedTicks {
@@ -47,6 +53,7 @@ impl MissedTicks {
             told_at: Cell::new(Instant::ZERO),
             lead_ns: AtomicI64::new(0),
             last_due_ns: AtomicI64::new(0),
+            switches: AtomicI64::new(0),
         }
     }
 }
@@ -57,6 +64,7 @@ fn state() -> &'static MissedTicks {
 
 /// Every new process calls this, before the engine can signal it.
 pub fn start() {
+    state().switches.store(context_switches(), Relaxed);
     state().lead_ns.store(lead_ns(), Relaxed);
     state().last_due_ns.store(clock_ns(CHARGED_CLOCK), Relaxed);
 }
@@ -88,10 +96,19 @@ pub fn take_due_tick() -> bool {
 
 /// Returns the whole ticks of CPU time that have gone uncharged since the last call.
 pub fn take() -> u32 {
+    let (switches_before, switches) = (state().switches.load(Relaxed), context_switches());
     let (lead, tick) = (lead_ns(), watchdog::TICK.as_nanos() as i64);
     let known = state().lead_ns.load(Relaxed).min(lead);
-    let missed = (lead - known) / tick;
+    let mut missed = (lead - known) / tick;
     state().lead_ns.store(known + missed * tick, Relaxed);
+    // This comes second, since a tick's handler may look in between.
+    state().switches.store(switches, Relaxed);
+    if missed >= TOO_MANY_MISSED {
+        let stays_on_core = context_switches() - switches_before + 1;
+        let most_ns = stays_on_core * meter::longest_tick().as_nanos() as i64;
+        // Rounded up, and with the part of a tick that the last look has left over.
+        missed = missed.min(most_ns / tick + 2);
+    }
     if missed >= TOO_MANY_MISSED {
         state().blind_ticks.fetch_add(missed as u32, Relaxed);
     }

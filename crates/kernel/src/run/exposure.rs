@@ -1,8 +1,7 @@
 //! Whether CPU time that no tick has stood for could have hidden work that decides whether a host is counted.
 //!
-//! A machine that stalls for 50 ms, as virtual ones do, gives some process that much time and one tick. The next look at its
-//! exact clock finds the time, but not the [stretch](super::stretch) that had it. Most stretches are so short that it
-//! would leave any of them far below the limit. So a host notes when it last had a stretch of each length.
+//! A look at a process's exact clock finds such time, but not the [stretch](super::stretch) that had it. Most stretches are so
+//! short that 50 ms would leave any of them far below the limit. So a host notes when it last had a stretch of each length.
 //!
 //! A timed step has a far lower limit. Most programs have few of those, so each is timed by the exact clock, up to a ration.
 

@@ -74,6 +74,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What Tor pays beside its own work](tors-overhead.md): a profile, one page in doubt, what takes Node.js's memory, and a sweep through a small fleet.
 - [Packing](packing.md): many hosts in one real process.
 - [A replay confirms itself](packed-replays.md): packs with no second run.
+- [One way to run a seed again](running-again.md): changes that are no errors, one plan, one loop, and what was left apart.
 - [Packing only the hosts that are cheap to confirm](cheaper-confirmation.md): a share of the process ids for each run, and packets that stay in memory.
 - [A bound for each region](regions.md): warm turns on one worker.
 - [Clients run until a peer can reach them](peers.md): a checked bet that saves a third of the wake-ups.

@@ -37,7 +37,7 @@ fn nothing_hidden_is_suggested() {
     for (typed, hidden) in [
         ("ru", "run-for"),
         ("help ru", "run-for"),
-        ("run-for-workr", "run-for-worker"),
+        ("run-fr", "run-for"),
         ("with-drivr", "with-driver"),
         ("run s.yaml --distrub", "--disturb"),
     ] {

@@ -16,7 +16,7 @@ const EXCEPTIONS: [(&str, &str); 8] = [
     ("file/descriptors.rs", "filesystem"),
     ("file/mod.rs", "filesystem"),
     ("file/terminal/control.rs", "filesystem"),
-    ("supervisor/faults.rs", "boot"),
+    ("supervisor/faults/effects.rs", "boot"),
     ("task/process.rs", "signal"),
     ("task/thread.rs", "signal"),
 ];

@@ -26,8 +26,7 @@ before it draws, and renews a quiet period of a second while `first_` runs. An o
 ## What is claimed of a sweep
 
 The first idea was that each command must have run in some seed. A correct package with two templates then fails a sweep of three seeds by bad luck.
-So a run claims only what it has waited for: a driver that was still running at the stop time, or a `finally_` that it chose. A driver that never ends
-is right in a template with an `eventually_`, which kills it.
+So a run claims only what it has waited for: a driver that was still running at the stop time, or a `finally_` that it chose. That let [commands that hang](bugs/hung-command-passes.md) pass, and they are now asked about.
 
 ## Shrinking
 
@@ -50,4 +49,4 @@ Three public packages were built from their sources, on Debian's PostgreSQL 15 a
 | `antithesishq/examples`, `etcd-docker` | a hunt of 30 runs reached all 6, and found no failure |
 | `antithesishq/aardvark-arena` | a hunt of 6 runs reached 31 of 32. In the first seed `eventually_queue_empty` never ended. A killed driver had left a player in the queue, that was paired with one of the check's two, and the other waited for ever |
 
-With the SDKs for Go, Rust, C++, Python, JavaScript and Java, a right program passed and a broken one failed by its assertion. Java's catalog isn't read.
+With the SDKs for Go, Rust, C++, Python, JavaScript and Java, a right program passed and a broken one failed by its assertion.

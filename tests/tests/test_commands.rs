@@ -5,7 +5,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tidelock_tests::images::{Layer, save};
-use tidelock_tests::{Bench, Ended};
+use tidelock_tests::{Bench, Ended, edited};
 
 const TEMPLATES: &str = "opt/antithesis/test/v1";
 const ALWAYS: &str = r#"printf '{"antithesis_assert":{"hit":true,"must_hit":true,"assert_type":"always","message":"%s","condition":%s}}\n' "$2" $1 >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl"#;
@@ -178,6 +178,7 @@ fn commands_keep_to_the_rules_of_their_kinds() {
             for later in all[place + 1..].iter().filter(|later| stay.overlaps(later)) {
                 let both_parallel = stay.is("parallel_") && later.is("parallel_");
                 assert!(both_parallel || stay.is("anytime_") || later.is("anytime_"), "{all:?}");
+                assert_ne!(later, last);
                 overlaps.insert(BTreeSet::from([stay.name.clone(), later.name.clone()]));
             }
         }
@@ -264,8 +265,6 @@ fn no_package_with_a_broken_part_passes() {
 
 #[test]
 fn unusual_packages_are_not_blamed() {
-    let endless = "trap '' TERM; while :; do : > /tmp/alive; sleep 1; done & wait";
-    let is_dead = "busybox rm -f /tmp/alive; sleep 3; test ! -e /tmp/alive";
     let makes_command = format!(
         "mkdir /{TEMPLATES}/t; busybox cp /usr/bin/always /{TEMPLATES}/t/helper_x; \
         printf '#!/bin/sh\\nalways true ran' > /{TEMPLATES}/t/anytime_z; busybox chmod +x /{TEMPLATES}/t/*; {SETUP}; sleep 100000"
@@ -276,16 +275,6 @@ fn unusual_packages_are_not_blamed() {
         "",
     );
     for package in [
-        Package::empty().with("a", "t/parallel_driver_x", endless).with(
-            "a",
-            "t/eventually_y",
-            is_dead,
-        ),
-        Package::empty().with("a", "t/serial_driver_x", "").with(
-            "b",
-            "t/anytime_watch",
-            "sleep 100000",
-        ),
         Package::empty()
             .with("a", "t/first_x", "mkdir /tmp/d")
             .with("a", "t/first_y", "mkdir /tmp/d")
@@ -295,6 +284,51 @@ fn unusual_packages_are_not_blamed() {
         twice.with_script("b", SETUP),
     ] {
         sweep(&package.import(""), "--seeds 1..6").expect(0).says("runs to its end");
+    }
+}
+
+#[test]
+fn a_command_that_never_ends_passes_only_if_it_may_be_killed() {
+    let endless = "trap '' TERM; while :; do : > /tmp/alive; sleep 1; done & wait";
+    let is_dead = "busybox rm -f /tmp/alive; sleep 3; test ! -e /tmp/alive";
+    let driven = Package::empty().with("b", "t/serial_driver_pay", "");
+    let watched = driven.clone().with("a", "t/anytime_x", endless);
+    let hangs = "t/anytime_x never ended could not be decided";
+    for (name, package, said) in [
+        ("anytime_x", watched.clone(), hangs),
+        ("anytime_x", watched.clone().with("a", "t/eventually_y", is_dead), hangs),
+        ("anytime_x", watched.with("a", "t/finally_y", is_dead), hangs),
+        (
+            "parallel_driver_x",
+            Package::empty().with("a", "t/parallel_driver_x", endless).with(
+                "a",
+                "t/eventually_y",
+                is_dead,
+            ),
+            "t/parallel_driver_x runs to its end",
+        ),
+    ] {
+        sweep(&package.import(""), "--seeds 1..6").expect(1).says(said);
+        let bench = package.import("");
+        let allow = format!("\n  a:\n    allow: [{{ program: {name}, signal: SIGKILL }}]\n");
+        let text = fs::read_to_string(bench.path("s.yaml")).unwrap();
+        bench.write("s.yaml", edited(&text, &[("\n  a:\n", &allow)]));
+        sweep(&bench, "--seeds 1..6").expect(0).says("runs to its end");
+    }
+}
+
+#[test]
+fn a_command_that_hangs_only_now_and_then_fails_and_a_slow_one_passes() {
+    for (kind, slow_seconds) in
+        [("anytime_", 50), ("parallel_driver_", 200), ("serial_driver_", 200)]
+    {
+        let with_second = |seconds: u32| {
+            let script = format!("mkdir /tmp/first || ! mkdir /tmp/second || sleep {seconds}");
+            let package = Package::empty().with("a", &format!("t/{kind}x"), &script);
+            sweep(&package.with("b", "t/finally_y", "").import(""), "--seeds 1..6")
+        };
+        with_second(slow_seconds).expect(0);
+        with_second(100_000).expect(1).says(&format!("t/{kind}x never ended could not be decided"));
     }
 }
 

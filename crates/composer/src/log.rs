@@ -2,11 +2,12 @@
 
 use core::fmt;
 
-const WORDS: [(Deed, &str); 6] = [
+const WORDS: [(Deed, &str); 7] = [
     (Deed::Found, "found"),
     (Deed::Awaited, "awaited"),
     (Deed::Started, "started"),
     (Deed::Ended, "ended"),
+    (Deed::Overdue, "overdue"),
     (Deed::Killed, "killed"),
     (Deed::Skipped, "skipped"),
 ];
@@ -14,11 +15,14 @@ const WORDS: [(Deed, &str); 6] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deed {
     Found,
-    /// It is a `finally_` command, and is to start once the drivers have ended.
+    /// The composer waits for it: a `finally_` command that is to start once the drivers have ended, or a driver
+    /// that has outlasted that wait.
     Awaited,
     Started,
     /// It has come to its own end, with any status.
     Ended,
+    /// It is an `anytime_` command that has had its [time](crate::OVERDUE_MS) after the faults, and is about to be killed.
+    Overdue,
     /// The composer has ended it, or it has gone down with its container.
     Killed,
     /// It was to start, but its container has ended for good.

@@ -5,7 +5,7 @@ use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use tidelock_composer::{Deed, Kind, Line, TEST_COMMANDS};
+use tidelock_composer::{Deed, Kind, Line, OVERDUE_MS, TEST_COMMANDS};
 
 use crate::order::Order;
 use crate::{fail, linux, say};
@@ -18,8 +18,6 @@ const QUIET_MS: u64 = 1000;
 const READINESS_MS: u64 = 60_000;
 /// After the faults, connections get this long to send again what was lost.
 const SETTLING_MS: u64 = 1000;
-/// How long `anytime_` commands may go on after all others.
-const ANYTIME_MS: u64 = 60_000;
 /// What `exec` gives for a command that was interrupted, or has gone down with its container.
 const KILLED: u8 = 128 + 9;
 
@@ -83,6 +81,15 @@ impl<'a> Conductor<'a> {
     pub fn log(&self, at_ms: u64, deed: Deed, place: usize) {
         let Command { name, container, .. } = &self.commands[place];
         say(&format!("{}", Line { at_ms, deed, command: name, container }));
+    }
+
+    /// Logs the `deed` for each running command of these kinds.
+    pub fn log_running(&self, deed: Deed, is_wanted: fn(Kind) -> bool) {
+        for &(place, _) in &self.running {
+            if is_wanted(self.commands[place].kind) {
+                self.log(self.now_ms(), deed, place);
+            }
+        }
     }
 
     fn now_ns(&self) -> u64 {
@@ -159,7 +166,7 @@ impl<'a> Conductor<'a> {
         self.log(at_ms, Deed::Started, place);
         if kind.is_last() {
             self.interrupt(Kind::is_driver);
-            self.stop_faults();
+            self.wind_down();
         }
         self.launch(place);
         let has_ended = |this: &Self| this.count(stands_alone) == 0;
@@ -237,8 +244,14 @@ impl<'a> Conductor<'a> {
     /// Lets all commands end. Even with no last command, the containers must come back from their faults.
     pub fn finish(&mut self) {
         self.wait(NEVER, |this| this.count(Kind::is_driver) == 0);
+        self.wind_down();
+    }
+
+    /// Ends the faults, and then the `anytime_` commands, since a last command may destroy what they look at.
+    fn wind_down(&mut self) {
         self.stop_faults();
-        self.wait(self.now_ms() + ANYTIME_MS, |this| this.running.is_empty());
+        self.wait(self.now_ms() + OVERDUE_MS, |this| this.running.is_empty());
+        self.log_running(Deed::Overdue, |_| true);
         self.interrupt(|_| true);
     }
 }

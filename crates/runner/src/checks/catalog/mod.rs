@@ -1,10 +1,12 @@
 //! The assertions in a host's `/opt/antithesis/catalog`. The SDKs for Python and Java declare none themselves, so
 //! one that never runs is known only from there. What is read joins the run's inputs.
 
+mod java;
 mod python;
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use tidelock_inputs::{Fact, Hash, Listing, Name, Result, Source};
 use tidelock_protocol::HostId;
@@ -13,17 +15,52 @@ use tidelock_protocol::world::{FileSource, PlannedFile, World};
 use tidelock_scenario::antithesis::{CATALOG, View};
 use tidelock_scenario::{Requirement, Scenario};
 
-use super::assertions::Declaration;
+use super::assertions::{Declaration, Kind};
 
 /// As in Linux.
 const MAX_LINKS: u32 = 40;
+
+/// The SDKs' functions: each one's name in Python, the place of its message, its kind, and whether it must be reached.
+const FUNCTIONS: [(&str, usize, Kind, bool); 15] = [
+    ("always", 1, Kind::Always, true),
+    ("always_or_unreachable", 1, Kind::Always, false),
+    ("always_some", 1, Kind::Always, true),
+    ("always_greater_than", 2, Kind::Always, true),
+    ("always_greater_than_or_equal_to", 2, Kind::Always, true),
+    ("always_less_than", 2, Kind::Always, true),
+    ("always_less_than_or_equal_to", 2, Kind::Always, true),
+    ("sometimes", 1, Kind::Sometimes, true),
+    ("sometimes_all", 1, Kind::Sometimes, true),
+    ("sometimes_greater_than", 2, Kind::Sometimes, true),
+    ("sometimes_greater_than_or_equal_to", 2, Kind::Sometimes, true),
+    ("sometimes_less_than", 2, Kind::Sometimes, true),
+    ("sometimes_less_than_or_equal_to", 2, Kind::Sometimes, true),
+    ("reachable", 0, Kind::Reachability, true),
+    ("unreachable", 0, Kind::Reachability, false),
+];
+
+/// What each file has, by its content. A large archive takes a second, and a process makes many runs.
+static SCANNED: Mutex<BTreeMap<(Language, Hash), Scan>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Language {
+    Python,
+    Java,
+}
+
+#[derive(Clone, Default)]
+struct Scan {
+    declarations: Vec<Declaration>,
+    /// The file may have further assertions that must be reached.
+    has_gap: bool,
+}
 
 pub type Catalogs = BTreeMap<HostId, Catalog>;
 
 #[derive(Default)]
 pub struct Catalog {
     pub declarations: Vec<Declaration>,
-    /// A file in it whose assertions are unknown, such as a Java archive.
+    /// A file in it some of whose assertions are unknown, such as a damaged archive, or one that computes a message.
     pub unread: Option<PathBuf>,
 }
 
@@ -35,7 +72,7 @@ pub fn read_all(
 ) -> Result<Catalogs> {
     let checks = scenario.checks().iter();
     let checks = checks.filter(|check| matches!(check.requirement, Requirement::Assertions));
-    let (mut catalogs, mut scanned) = (BTreeMap::new(), BTreeMap::new());
+    let mut catalogs = BTreeMap::new();
     for &host in BTreeSet::from_iter(checks.flat_map(|check| &check.hosts)) {
         let plan = world.plan(host);
         let is_near = |file: &PlannedFile| {
@@ -48,7 +85,7 @@ pub fn read_all(
                 plan.processes.iter().filter_map(|own| own.lifecycle.container.as_ref());
             let of_containers = containers.filter_map(|own| of_host.of_container(own, plan.is_pod));
             for view in of_containers.chain([of_host.clone()]) {
-                let own = Files { view, source, listing }.catalog(&mut scanned)?;
+                let own = Files { view, source, listing }.catalog()?;
                 all.declarations.extend(own.declarations);
                 all.unread = all.unread.or(own.unread);
             }
@@ -73,46 +110,73 @@ enum Entry {
     Nothing,
 }
 
+impl Language {
+    fn of(path: &Path) -> Option<Self> {
+        match path.extension()?.to_str()? {
+            "py" => Some(Self::Python),
+            "jar" | "war" | "ear" | "class" => Some(Self::Java),
+            _ => None,
+        }
+    }
+
+    fn scan(self, bytes: &[u8]) -> Scan {
+        match self {
+            Self::Python => {
+                Scan { declarations: python::scan(&String::from_utf8_lossy(bytes)), has_gap: false }
+            }
+            Self::Java => java::scan(bytes),
+        }
+    }
+}
+
 impl Files<'_> {
-    /// The catalog's own entries may be links. Below those it walks as `iter_sources` in the Python SDK does.
-    fn catalog(&mut self, scanned: &mut BTreeMap<Hash, Vec<Declaration>>) -> Result<Catalog> {
+    /// The catalog's own entries may be links, and so may any archive. Otherwise it walks as `iter_sources` in the Python SDK does.
+    fn catalog(&mut self) -> Result<Catalog> {
         let (mut catalog, mut pending) = (Catalog::default(), Vec::new());
         if let (top, Entry::Folder(lower)) = self.follow(CATALOG.as_ref())? {
             for path in self.children(&top, lower)? {
-                pending.push(self.follow(&path)?);
+                let (target, entry) = self.follow(&path)?;
+                pending.push((Language::of(&path).or(Language::of(&target)), target, entry));
             }
         }
-        while let Some((path, entry)) = pending.pop() {
-            let extension = path.extension().and_then(|name| name.to_str()).unwrap_or_default();
-            match (entry, extension) {
+        while let Some((language, path, entry)) = pending.pop() {
+            let scan = match (entry, language) {
                 (Entry::Folder(lower), _) => {
                     for path in self.children(&path, lower)? {
                         let name = path.file_name().unwrap_or_default().as_encoded_bytes();
                         let is_hidden = name.starts_with(b".") || name.starts_with(b"__");
                         let entry = self.entry(&path)?;
                         if !is_hidden || !matches!(entry, Entry::Folder(_)) {
-                            pending.push((path, entry));
+                            pending.push((Language::of(&path), path, entry));
                         }
                     }
+                    continue;
                 }
-                (Entry::Text(text), "py") => catalog.declarations.extend(python::scan(&text)),
-                (Entry::File(lower), "py") => {
-                    let content = self.listing.record(self.source, Question::Content, &lower)?;
-                    let Fact::Blake3(hash) = content else {
-                        catalog.unread = Some(path);
-                        continue;
-                    };
-                    if let btree_map::Entry::Vacant(vacant) = scanned.entry(hash) {
-                        let bytes = self.source.read(&lower, hash)?;
-                        vacant.insert(python::scan(&String::from_utf8_lossy(&bytes)));
-                    }
-                    catalog.declarations.extend_from_slice(&scanned[&hash]);
+                (Entry::Link(_), Some(Language::Java)) => {
+                    let (_, Entry::File(lower)) = self.follow(&path)? else { continue };
+                    self.scan(Language::Java, &lower)?
                 }
-                (Entry::File(_), "jar" | "war" | "class") => catalog.unread = Some(path),
-                _ => {}
-            }
+                (Entry::Text(text), Some(language)) => language.scan(text.as_bytes()),
+                (Entry::File(lower), Some(language)) => self.scan(language, &lower)?,
+                _ => continue,
+            };
+            catalog.declarations.extend(scan.declarations);
+            catalog.unread = catalog.unread.or(scan.has_gap.then_some(path));
         }
         Ok(catalog)
+    }
+
+    fn scan(&mut self, language: Language, lower: &Name) -> Result<Scan> {
+        let Fact::Blake3(hash) = self.listing.record(self.source, Question::Content, lower)? else {
+            return Ok(Scan { has_gap: true, ..Scan::default() });
+        };
+        let scanned = || SCANNED.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = scanned().get(&(language, hash)) {
+            return Ok(known.clone());
+        }
+        let scan = language.scan(&self.source.read(lower, hash)?);
+        scanned().insert((language, hash), scan.clone());
+        Ok(scan)
     }
 
     /// Returns the path that `path` leads to through all links, and what is there.

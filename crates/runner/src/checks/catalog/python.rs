@@ -6,29 +6,11 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
-use crate::checks::assertions::{Declaration, Kind};
+use super::FUNCTIONS;
+use crate::checks::assertions::Declaration;
 
 /// The last part of the name of the SDK's module, which projects may have copied to anywhere.
 const MODULE: &str = "assertions";
-
-/// Each function's name, the place of its message, its kind, and whether it must be reached.
-const FUNCTIONS: [(&str, usize, Kind, bool); 15] = [
-    ("always", 1, Kind::Always, true),
-    ("always_or_unreachable", 1, Kind::Always, false),
-    ("always_some", 1, Kind::Always, true),
-    ("always_greater_than", 2, Kind::Always, true),
-    ("always_greater_than_or_equal_to", 2, Kind::Always, true),
-    ("always_less_than", 2, Kind::Always, true),
-    ("always_less_than_or_equal_to", 2, Kind::Always, true),
-    ("sometimes", 1, Kind::Sometimes, true),
-    ("sometimes_all", 1, Kind::Sometimes, true),
-    ("sometimes_greater_than", 2, Kind::Sometimes, true),
-    ("sometimes_greater_than_or_equal_to", 2, Kind::Sometimes, true),
-    ("sometimes_less_than", 2, Kind::Sometimes, true),
-    ("sometimes_less_than_or_equal_to", 2, Kind::Sometimes, true),
-    ("reachable", 0, Kind::Reachability, true),
-    ("unreachable", 0, Kind::Reachability, false),
-];
 
 pub fn scan(text: &str) -> Vec<Declaration> {
     if !text.contains(MODULE) {

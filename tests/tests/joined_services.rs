@@ -167,3 +167,22 @@ fn replicas_are_never_joined() {
     run_apart(&bench).says("Replicas keep their own machines");
     bench.tidelock("import input.yaml --join a,b --out joined.yaml").expect(2).says("has replicas");
 }
+
+#[test]
+fn each_has_the_hosts_folder_and_the_files_of_the_scenario_that_it_names() {
+    let bench = bench_for(&[]);
+    bench.write("app.conf", "read\n");
+    bench.write("secret", "");
+    let script = "test ! -e /scenario/secre?; cat /scenario/app.conf > /scenario/run/hosts/a/kept; cd -P $PWD; cat kept";
+    let scenario = format!(
+        "general: {{ stop_time: 5s }}
+hosts:
+  a:
+    image: tools.tar
+    processes:
+      - {{ path: /bin/sh, args: [-ec, '{script}'], container: {{ name: b, machine: {{ image: second.tar, address: 11.0.0.9 }} }} }}"
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "a", "stdout"), "read\n");
+    assert!(bench.path("run/hosts/a/kept").exists());
+}

@@ -303,29 +303,36 @@ impl View {
         if self.image.is_empty() {
             return;
         }
-        let mut named = self.own_programs.clone();
+        let mut named =
+            BTreeSet::from_iter(self.own_programs.iter().map(|path| ("", path.clone())));
         for process in processes {
+            let tenant = process.lifecycle.container.as_ref().and_then(|own| own.tenant.as_ref());
+            let root = tenant.map_or("", |tenant| &tenant.root);
             let directory = process.directory.as_ref().unwrap_or(&self.working_directory);
             let probe = match &process.lifecycle.ready {
                 Readiness::Probe(probe) => &probe.arguments[..],
                 _ => &[],
             };
             let texts = process.arguments.iter().chain(&process.environment).chain(probe);
-            named.extend(texts.flat_map(|text| crate::places::words_in(text)).map(|word| {
+            let paths = texts.flat_map(|text| crate::places::words_in(text)).map(|word| {
                 without_dots(&if word.starts_with('/') {
                     word.into()
                 } else {
                     format!("{directory}/{word}")
                 })
-            }));
+            });
+            named.extend(paths.chain(self.own_programs.iter().cloned()).map(|path| (root, path)));
         }
-        named.retain(|path| {
+        named.retain(|(root, path)| {
             self.may_name(path)
-                && self.covering(path).is_none()
+                && self
+                    .covering(&format!("{root}{path}"))
+                    .is_none_or(|(file, _)| file.path == *root)
                 && matches!(look(path), Found::File { .. })
         });
-        self.files
-            .extend(named.into_iter().map(|path| plain(path.clone(), FileSource::Bind(path))));
+        for (root, path) in named {
+            self.files.push(plain(format!("{root}{path}"), FileSource::Bind(path)));
+        }
         self.files.sort_by(|first, second| first.path.cmp(&second.path));
     }
 }

@@ -62,6 +62,9 @@ pub fn prepare(kernel: &mut Kernel, place: u32) {
         builder.borrow_standard_mounts(working_directory);
         builder.lay_all(&container);
     } else {
+        if container.tenant.is_some() {
+            builder.borrow_working_directory(working_directory);
+        }
         for (path, source) in &container.mounts {
             builder.lay(path, Layer::Mount(source.clone()));
         }
@@ -134,6 +137,10 @@ impl Builder<'_> {
                 self.borrow(file, path);
             }
         }
+        self.borrow_working_directory(working_directory);
+    }
+
+    fn borrow_working_directory(&mut self, working_directory: Dentry) {
         self.borrow(working_directory, &self.kernel.plan.working_directory.clone());
     }
 

@@ -320,6 +320,43 @@ checks: [{{ measure: spread, {bound} }}]"
     judge("5s", "reached: 99%..").expect(0).says("\nspread: 1 cut off");
 }
 
+/// Two hosts get the message `a` after 1 s, and `slow` and `third` run these scripts.
+fn judge_spread(slow: &str, third: &str, within: &str, rest: &str) -> Ended {
+    let gets = "sleep 2; echo got a; sleep 11; echo got b";
+    let source = "sleep 1; echo publish a; sleep 11; echo publish b";
+    let hosts =
+        [("source", source), ("first", gets), ("second", gets), ("slow", slow), ("third", third)];
+    let measure =
+        format!(r"measures: {{ spread: {{ from: 'publish (\w+)', to: 'got (\w+)', {within} }} }}");
+    Bench::default().run(&scripts(&hosts, &format!("{measure}\n{rest}")), "run", "")
+}
+
+#[test]
+fn a_span_that_was_overdue_when_it_was_excused_leaves_reached_undecided() {
+    let (both, tires) = ("sleep 2; echo got a; sleep 11; echo got b", "sleep 2; echo got a");
+    let slow = "sleep 13; echo got a; echo got b";
+    let check = "checks: [{ measure: spread, reached: 99%.. }]";
+    let leaves = |at: &str| format!("{check}\nfaults: [{{ do: crash, at: {at}, hosts: third }}]");
+    for (slow, within) in [(slow, ""), (both, "within: 15s")] {
+        judge_spread(slow, both, within, check).expect(0);
+        judge_spread(slow, "true", within, &leaves("1.5s")).expect(0);
+        judge_spread(slow, "true", within, &leaves("10s"))
+            .expect(1)
+            .says("1 spans of spread were overdue");
+        judge_spread(slow, tires, within, check).expect(1).says("1 spans of spread were overdue");
+        judge_spread(slow, tires, within, &check.replace("99%", "80%")).expect(0);
+    }
+}
+
+#[test]
+fn a_percentile_is_undecided_if_spans_were_missed_and_nothing_bounds_those() {
+    let both = "sleep 2; echo got a; sleep 11; echo got b";
+    let checks = |more: &str| format!("checks: [{{ measure: spread, p99: ..2s }}, {more}]");
+    judge_spread(both, both, "", &checks("")).expect(0);
+    judge_spread(both, "true", "", &checks("")).expect(1).says("2 spans of spread were missed");
+    judge_spread(both, "true", "", &checks("{ measure: spread, reached: 75%.. }")).expect(0);
+}
+
 #[test]
 fn a_share_of_the_hosts_may_be_enough_and_early_lines_need_not_count() {
     let judge = |check: &str| {

@@ -150,7 +150,8 @@ fn make_checks(
         if is_skipped {
             verdict.skipped.push(check.name.clone());
         } else if let Requirement::Measure { place, bounds } = &check.requirement {
-            crate::measures::judge(check, &taken[*place], bounds, run_end.at, verdict);
+            let (checks, taken) = (evidence.scenario.checks(), &taken[*place]);
+            crate::measures::judge((check, checks), taken, bounds, run_end.at, verdict);
         } else {
             checks::evaluate(check, evidence, verdict)?;
         }

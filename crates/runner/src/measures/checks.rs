@@ -1,11 +1,11 @@
 //! Holds a measure against a check's bounds.
 
 use tidelock_protocol::Instant;
-use tidelock_scenario::Check;
 use tidelock_scenario::measures::{Bound, Statistic};
+use tidelock_scenario::{Check, Requirement};
 use tidelock_trace::{Failure, Measured, Tally, Unit, Verdict};
 
-use super::Taken;
+use super::{Doubts, Taken};
 
 /// Begins the claim that a run has given a checked measure its input.
 pub const MEASURE_CLAIM: &str = "there is a sample of the measure";
@@ -29,15 +29,15 @@ pub fn show_figure(value: f64, statistic: Statistic, unit: Unit) -> String {
     }
 }
 
-/// Adds to the `verdict` what `check` finds in a run that `ended` then.
+/// Adds to the `verdict` what `check`, one of the scenario's `checks`, finds in a run that `ended` then.
 pub fn judge(
-    check: &Check,
+    (check, checks): (&Check, &[Check]),
     taken: &Taken,
     bounds: &[Bound],
     ended: Instant,
     verdict: &mut Verdict,
 ) {
-    let Taken { measured, is_run_too_short } = taken;
+    let Taken { measured, doubts: Doubts { is_run_too_short, overdue, has_missed } } = taken;
     let Measured { name, tally: Tally { count, missed, unreadable, cut_off, .. }, .. } = measured;
     let failure = |problem: String| {
         let text = format!("check `{}`: {problem}", check.name);
@@ -49,9 +49,11 @@ pub fn judge(
         Some(format!("{statistic} is {value}, which is not within {text}"))
     };
     let breaches = Vec::from_iter(bounds.iter().filter_map(breach));
-    let rests_on_cut_off = |bound: &Bound| {
-        bound.statistic == Statistic::Reached
-            && !bound.range.contains(&(*count as f64 / (count + cut_off) as f64))
+    // Whether a bound on `reached` would break if so many more spans were missed.
+    let rests_on = |excused: &u64| {
+        let reached = *count as f64 / (count + missed + excused) as f64;
+        let mut own = bounds.iter().filter(|bound| bound.statistic == Statistic::Reached);
+        *count > 0 && own.any(|bound| !bound.range.contains(&reached))
     };
     let finding = if !breaches.is_empty() {
         Some(failure(format!("{} ({count} samples, {missed} missed)", breaches.join("; "))))
@@ -59,9 +61,20 @@ pub fn judge(
         Some(failure(format!("{unreadable} values of {name} are no numbers")).undecided())
     } else if *count == 0 && *missed > 0 {
         Some(failure(format!("{name} has no sample, and {missed} were missed")).undecided())
-    } else if *is_run_too_short && *count > 0 && bounds.iter().any(rests_on_cut_off) {
+    } else if *is_run_too_short && rests_on(cut_off) {
         let problem = format!(
             "the run ended before any span of {name} had had its `within`, with {count} ended and {cut_off} still open"
+        );
+        Some(failure(problem).undecided())
+    } else if rests_on(overdue) {
+        let problem = format!(
+            "{overdue} spans of {name} were overdue when their hosts went down or the run ended, and {count} have ended. \
+             Set `within` to the time that one may take"
+        );
+        Some(failure(problem).undecided())
+    } else if *has_missed && !checks.iter().any(|other| counts_samples(other, check)) {
+        let problem = format!(
+            "{missed} spans of {name} were missed, and its figures leave those out. Bound `reached` too"
         );
         Some(failure(problem).undecided())
     } else {
@@ -69,4 +82,15 @@ pub fn judge(
     };
     verdict.sometimes.insert(format!("{MEASURE_CLAIM} `{name}`"), *count > 0);
     verdict.failures.extend(finding);
+}
+
+/// Whether `other` would notice that samples are missing from the measure of this `check`.
+fn counts_samples(other: &Check, check: &Check) -> bool {
+    let (Requirement::Measure { place, bounds }, Requirement::Measure { place: own, .. }) =
+        (&other.requirement, &check.requirement)
+    else {
+        return false;
+    };
+    let counts = |bound: &Bound| matches!(bound.statistic, Statistic::Count | Statistic::Reached);
+    place == own && bounds.iter().any(counts)
 }

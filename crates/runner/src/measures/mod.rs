@@ -21,12 +21,12 @@ use tidelock_trace::{Cursor, Measured, Result, Tally, Unit};
 
 pub use self::checks::{MEASURE_CLAIM, figure, judge, show_figure};
 use self::host::{Gathered, HostFindings};
+use self::spans::Doubts;
 
 /// What one measure gives in a run.
 pub struct Taken {
     pub measured: Measured,
-    /// No span had all of its `within` before the run ended, so none could be missed.
-    is_run_too_short: bool,
+    doubts: Doubts,
 }
 
 /// Returns what each of the `measures` gives in a run of so many `hosts`, which `ended` then.
@@ -40,17 +40,18 @@ pub fn take<'a>(
     let hosts = (0..hosts as u32).into_par_iter().map(HostId).map(read);
     let hosts = hosts.collect::<Result<Vec<_>>>()?;
     let summarise = |(place, measure): (usize, &Measure)| {
-        let (mut samples, mut tally, mut is_run_too_short) = (Vec::new(), Tally::default(), false);
+        let (mut samples, mut tally, mut doubts) =
+            (Vec::new(), Tally::default(), Doubts::default());
         for host in &hosts {
             let Gathered { samples: own, tally: others, .. } = &host.gathered[place];
             samples.extend(own);
             tally += *others;
         }
         if let Source::Spans(rules) = &measure.source {
-            (samples, tally, is_run_too_short) = spans::pair(measure, rules, &hosts, place, ended);
+            (samples, tally, doubts) = spans::pair(measure, rules, &hosts, place, ended);
         }
         let measured = Measured::of(&measure.name, unit_of(measure), &mut samples, tally);
-        Taken { measured, is_run_too_short }
+        Taken { measured, doubts }
     };
     Ok(measures.par_iter().enumerate().map(summarise).collect())
 }

@@ -3,6 +3,7 @@
 //! A line ends its host's own open span with that id. If there is none, it ends the first that any host began with
 //! that id, once for each host. A span that is not ended before its host goes down, or never, is held against the host
 //! only if that was up, and the run went on, for as long as the span may take: `within`, or else the longest sample.
+//! One that is excused so is still *overdue* if it had been open for longer than the samples give reason to expect.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,14 +37,25 @@ struct Remainder<'a> {
     seen: BTreeSet<&'a [u8]>,
 }
 
-/// `place` is that of the `measure` among all. Also returns whether the run was too short for any span to be missed.
+/// What the spans that gave no sample leave open.
+#[derive(Default)]
+pub struct Doubts {
+    /// No span had all of its `within` before the run ended, so none could be missed.
+    pub is_run_too_short: bool,
+    /// How many had been open for longer than the slowest sample, while their host was up and the run went on. With no
+    /// `within` that sample is what excuses them, so the median counts.
+    pub overdue: u64,
+    pub has_missed: bool,
+}
+
+/// `place` is that of the `measure` among all.
 pub fn pair(
     measure: &Measure,
     rules: &Spans,
     hosts: &[HostFindings],
     place: usize,
     ended: Instant,
-) -> (Vec<f64>, Tally, bool) {
+) -> (Vec<f64>, Tally, Doubts) {
     let marks = |host: HostId| &hosts[host.index()].gathered[place].marks;
     let (samples, tally, interrupted) = Default::default();
     let mut pairing =
@@ -63,8 +75,13 @@ pub fn pair(
     let remainders = Vec::from_iter(measure.hosts.iter().map(of_host));
 
     let Pairing { samples, mut tally, first_deadline, .. } = pairing;
-    let longest = samples.iter().copied().reduce(f64::max).map_or(0, |longest| longest as u64);
-    let allowed = rules.within.unwrap_or(Span::from_nanos(longest));
+    let mut sorted = samples.clone();
+    sorted.sort_by(f64::total_cmp);
+    let last = sorted.len().saturating_sub(1);
+    let [median, longest] = [last / 2, last]
+        .map(|rank| Span::from_nanos(sorted.get(rank).map_or(0, |&sample| sample as u64)));
+    let (allowed, usual) = rules.within.map_or((longest, median), |within| (within, longest));
+    let mut overdue = 0;
     for (downtime, Remainder { open, interrupted, seen }) in remainders {
         let unseen = origins.iter().filter(|(id, _)| !seen.contains(*id)).map(|(_, first)| first.0);
         let own = open.into_iter().filter(|_| rules.same_host);
@@ -77,10 +94,13 @@ pub fn pair(
                 tally.cut_off += 1;
             } else {
                 tally.missed += 1;
+                continue;
             }
+            overdue += u64::from(start + usual < ended && !downtime.touches(start..=start + usual));
         }
     }
-    (samples, tally, rules.within.is_some() && tally.missed == 0 && first_deadline > ended)
+    let is_run_too_short = rules.within.is_some() && tally.missed == 0 && first_deadline > ended;
+    (samples, tally, Doubts { is_run_too_short, overdue, has_missed: tally.missed > 0 })
 }
 
 impl Pairing<'_> {

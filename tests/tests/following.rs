@@ -337,6 +337,15 @@ hosts:
 
 #[test]
 fn a_datagram_arrives_only_if_all_its_fragments_do() {
+    follow_fragments("", "");
+}
+
+#[test]
+fn so_it_is_with_the_fragments_of_ipv6() {
+    follow_fragments("socket.AF_INET6, ", "dns: { ipv6: true }");
+}
+
+fn follow_fragments(family: &str, rest: &str) {
     let scenario = r#"
 general: { stop_time: 20s }
 hosts:
@@ -352,7 +361,8 @@ hosts:
         expected_final_state: running
 "#;
     let bench = Bench::default();
-    bench.run(scenario, "run", "--payloads").expect(0);
+    let scenario = scenario.replace("type=2", &format!("{family}type=2")) + rest;
+    bench.run(&scenario, "run", "--payloads").expect(0);
     let read = bench.output("run", "sink", "stdout");
     let read = BTreeSet::from_iter(read.lines().map(|line| line.parse::<u32>().unwrap()));
     assert!((2..=9).contains(&read.len()), "{read:?}");
@@ -361,5 +371,34 @@ hosts:
         assert_eq!(hop["bytes"], 5000, "{hop}");
         assert_eq!(hop["end"] != "lost", read.contains(&second), "{hop}");
         assert_eq!(hop["read_ns"].is_u64(), read.contains(&second), "{hop}");
+    }
+}
+
+#[test]
+fn a_lone_message_is_surely_passed_on_only_if_no_byte_of_its_own_differs() {
+    let scenario = r#"
+general: { stop_time: 5s }
+hosts:
+  a: { processes: [{ path: bash, args: /scenario/send.sh a 1000 b, start_time: 1s }] }
+  b:
+    processes:
+      - { path: python3, args: [-c, 'import socket; s = socket.socket(type=2); s.bind(("", 9)); s.recv(99)'] }
+      - { path: bash, args: /scenario/send.sh FIELDS c, start_time: 2s }
+  c: {}
+"#;
+    let send = r#"printf '{"type":"block","version":3,"origin":"%s","height":%d}' $1 $2 > /dev/udp/$3/9
+        for beat in 1 2 3; do sleep 0.1; printf '{"type":"heartbeat","number":%d}' $beat > /dev/udp/$3/8; done"#;
+    for (fields, is_sure) in [("a 1000", true), ("b 7777", false), ("a 1001", false)] {
+        let bench = Bench::default();
+        bench.write("send.sh", send);
+        bench.run(&scenario.replace("FIELDS", fields), "run", "--payloads").expect(0);
+        for start in ["--host a --at 1s", "--host b --at 2s"] {
+            let hops = rows(&bench, &format!("follow run {start}"));
+            assert_eq!(
+                (hops.len(), hops[1]["unsure"].is_null()),
+                (2, is_sure),
+                "{fields}: {hops:#?}"
+            );
+        }
     }
 }

@@ -36,7 +36,7 @@ impl Follower<'_> {
     pub(super) fn source_of(&self, piece: &Piece) -> Result<Option<Link>> {
         let traffic = self.traffic(piece.stream.leg.sender, piece)?;
         let source = self.choose_source(&traffic, self.passage(piece)?.left(), piece);
-        Ok(source.map(|(source, doubt)| (source.piece.clone(), doubt.or(doubt_of(source)))))
+        Ok(source.map(|(source, doubt)| (source.piece.clone(), doubt.or(source.doubt()))))
     }
 
     /// Returns the pieces in which the receiver of `piece` passed it on, and what it means if there are none.
@@ -55,7 +55,7 @@ impl Follower<'_> {
             if departure.is_sure
                 || self.source_of(&departure.piece)?.is_some_and(|(best, _)| best.overlaps(piece))
             {
-                sequels.push((departure.piece.clone(), doubt.or(doubt_of(departure))));
+                sequels.push((departure.piece.clone(), doubt.or(departure.doubt())));
             }
         }
         let came = self.passage(piece)?.came();
@@ -115,8 +115,4 @@ impl Follower<'_> {
         let is_sure = arrivals.len() == 1 || is_return || forwarding.is_some();
         Some((source, (!is_sure).then_some(Doubt::SeveralSources(arrivals.len()))))
     }
-}
-
-fn doubt_of(sighting: &Sighting) -> Option<Doubt> {
-    (!sighting.is_sure).then_some(Doubt::LittleInCommon)
 }

@@ -217,7 +217,8 @@ impl Follower<'_> {
             twins = self.sequels_of(source)?.0;
         } else {
             let host = piece.stream.leg.sender;
-            for Sighting { piece: other, is_sure, .. } in self.sightings(host, piece)? {
+            for sighting in self.sightings(host, piece)? {
+                let (doubt, Sighting { piece: other, is_sure, .. }) = (sighting.doubt(), sighting);
                 let is_new_way = twins
                     .iter()
                     .map(|(twin, _): &(Piece, _)| twin)
@@ -228,7 +229,7 @@ impl Follower<'_> {
                     && is_new_way
                     && self.source_of(&other)?.is_none()
                 {
-                    twins.push((other, None));
+                    twins.push((other, doubt));
                 }
             }
         }

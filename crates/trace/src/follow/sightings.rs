@@ -3,11 +3,14 @@
 //! Programs rewrite headers, and messages share boilerplate. So a message is known by its *grams*, each eight bytes in a
 //! row, and only by those that are *telling*: no other message between the same two hosts has them too.
 //! A *rare* gram is in one or two more, among many. Those may be the same message on its next round, so they give a doubtful link.
+//! The boilerplate of a message that is alone of its kind is telling too. So a link is also doubtful if the two differ in
+//! bytes that no other message has: those may be its identity, and no rewritten header.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::Doubt;
 use super::streams::{Piece, Stream, Streams};
 
 const GRAM_BYTES: usize = 8;
@@ -20,6 +23,8 @@ const SURE_COPY_BYTES: usize = 5;
 const RARE_REPEATS: u8 = 2;
 const BUSY_LENGTHS: usize = 12;
 const RARE_HITS: usize = 8;
+/// A rewritten byte is an ordinary one if another message has so many bytes in a row around it, as with a circuit's id.
+const FIELD_BYTES: usize = 4;
 /// A message that a host has this often is not worth following.
 const MAX_SIGHTINGS: usize = 4096;
 
@@ -29,6 +34,18 @@ pub(super) struct Sighting {
     /// How many telling and rare grams it has.
     pub grams: usize,
     pub is_sure: bool,
+    /// It differs from the message in bytes that no other has.
+    pub may_be_another: bool,
+}
+
+impl Sighting {
+    pub fn doubt(&self) -> Option<Doubt> {
+        if self.is_sure {
+            self.may_be_another.then_some(Doubt::MayBeBoilerplate)
+        } else {
+            Some(Doubt::LittleInCommon)
+        }
+    }
 }
 
 /// The place in the message of each gram that it has only once.
@@ -86,6 +103,7 @@ pub(super) fn copies(message: &[u8], pairs: &[Streams]) -> Vec<Sighting> {
         Vec::from_iter(pieces.take(MAX_SIGHTINGS).map(|piece| Sighting {
             piece,
             grams: message.len(),
+            may_be_another: false,
             is_sure,
         }))
     };
@@ -150,6 +168,9 @@ pub(super) fn find(message: &[u8], pairs: &[Streams]) -> Vec<Sighting> {
         ..copy
     };
     let mut sightings = Vec::from_iter(copies(message, pairs).into_iter().map(rated));
+    // Where the message may be, and each sure sighting that is no copy, with the places at which its likeness ends.
+    let mut own = Vec::from_iter(sightings.iter().map(|copy| copy.piece.clone()));
+    let mut rewritten = Vec::new();
     for stream in likely {
         let mut by_start = BTreeMap::<isize, (usize, usize, Range<usize>)>::new();
         for (place, start) in grams.hits(&stream.bytes) {
@@ -164,6 +185,10 @@ pub(super) fn find(message: &[u8], pairs: &[Streams]) -> Vec<Sighting> {
                 && stream.bytes[whole.clone()] != *message
                 && sightings.len() < MAX_SIGHTINGS
             {
+                own.push(Piece { stream: stream.clone(), range: whole.clone() });
+                if is_sure {
+                    rewritten.push((sightings.len(), differences(message, stream, start)));
+                }
                 // What is sure may be one of several messages that were read together.
                 let range = if is_sure && stream.leg.is_tcp {
                     aligned(stream, start + shared.start as isize, shared.len())
@@ -176,9 +201,48 @@ pub(super) fn find(message: &[u8], pairs: &[Streams]) -> Vec<Sighting> {
                     piece: Piece { stream: stream.clone(), range },
                     grams: count,
                     is_sure,
+                    may_be_another: false,
                 });
             }
         }
     }
+    let mut known = BTreeMap::new();
+    for (sighting, places) in rewritten {
+        sightings[sighting].may_be_another = !places.into_iter().all(|place| {
+            *known.entry(place).or_insert_with(|| is_ordinary(message, place, pairs, &own))
+        });
+    }
     sightings
+}
+
+/// Returns the places in `message` that lie beside a gram which `stream` shares, and differ there. The message begins at `start`.
+fn differences(message: &[u8], stream: &Stream, start: isize) -> Vec<usize> {
+    let (first, other) =
+        (-start.min(0) as usize, &stream.bytes[aligned(stream, start, message.len())]);
+    let is_equal =
+        Vec::from_iter(message[first..].iter().zip(other).map(|(own, other)| own == other));
+    let (mut places, mut run_start) = (Vec::new(), 0_usize);
+    for run in is_equal.chunk_by(|one, next| one == next) {
+        let run_end = run_start + run.len();
+        if run[0] && run.len() >= GRAM_BYTES {
+            let beside = [run_start.checked_sub(1), (run_end < is_equal.len()).then_some(run_end)];
+            places.extend(beside.into_iter().flatten().map(|place| first + place));
+        }
+        run_start = run_end;
+    }
+    places
+}
+
+/// Whether the byte at `place` in `message` is in a field that some stream has outside of the message's `own` pieces.
+fn is_ordinary(message: &[u8], place: usize, pairs: &[Streams], own: &[Piece]) -> bool {
+    let around = place.saturating_sub(FIELD_BYTES - 1)..message.len().min(place + FIELD_BYTES);
+    message[around].windows(FIELD_BYTES).any(|field| {
+        let finder = memchr::memmem::Finder::new(field);
+        pairs.iter().flatten().any(|stream| {
+            finder.find_iter(&stream.bytes).any(|start| {
+                let found = Piece { stream: stream.clone(), range: start..start + FIELD_BYTES };
+                !own.iter().any(|piece| piece.overlaps(&found))
+            })
+        })
+    })
 }

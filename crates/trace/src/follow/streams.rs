@@ -1,10 +1,11 @@
 //! The data that one host sent to the next: each TCP stream put together again, and each datagram by itself.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::rc::Rc;
 
-use etherparse::{Ipv4HeaderSlice, UdpHeader};
+use etherparse::{IpNumber, Ipv4HeaderSlice, Ipv6HeaderSlice, UdpHeader};
 use tidelock_protocol::HostId;
 
 use super::distance;
@@ -35,8 +36,8 @@ pub(super) struct Piece {
     pub range: Range<usize>,
 }
 
-/// The addresses and the identification that the fragments of one IPv4 datagram share.
-type DatagramId = ([u8; 4], [u8; 4], u16);
+/// The addresses and the identification that the fragments of one datagram share.
+type DatagramId = (IpAddr, IpAddr, u32);
 
 impl Stream {
     fn add(&mut self, packet: Stored, start: usize, payload: &[u8]) {
@@ -76,9 +77,37 @@ impl Piece {
 
 /// If these are the `headers` of a fragment, returns its datagram, and its place in bytes within that.
 fn fragment(headers: &[u8]) -> Option<(DatagramId, usize)> {
+    if let Some((id, place, _)) = ipv6_fragment(headers) {
+        return Some((id, place));
+    }
     let ip = Ipv4HeaderSlice::from_slice(headers).ok().filter(|ip| ip.is_fragmenting_payload())?;
-    let id = (ip.source(), ip.destination(), ip.identification());
+    let id = (ip.source_addr().into(), ip.destination_addr().into(), ip.identification().into());
     Some((id, usize::from(ip.fragments_offset().value()) * 8))
+}
+
+/// Returns a fragment's datagram, its place, and its protocol (RFC 8200, section 4.5). `etherparse` misreads the place.
+fn ipv6_fragment(headers: &[u8]) -> Option<(DatagramId, usize, IpNumber)> {
+    let ip = Ipv6HeaderSlice::from_slice(headers).ok()?;
+    let &[protocol, _, high, low, number @ ..] = headers[ip.slice().len()..].first_chunk::<8>()?;
+    let id = (ip.source_addr().into(), ip.destination_addr().into(), u32::from_be_bytes(number));
+    let place = usize::from(u16::from_be_bytes([high, low]) & !7);
+    (ip.next_header() == IpNumber::IPV6_FRAGMENTATION_HEADER).then_some((
+        id,
+        place,
+        protocol.into(),
+    ))
+}
+
+/// Returns a packet's headers and its data. The trace has the UDP header of IPv6's first fragment among its `payload`.
+fn parse<'a>(headers: &[u8], payload: &'a [u8]) -> Option<(Headers, &'a [u8])> {
+    let mut parsed = Headers::parse(headers)?;
+    if !matches!(ipv6_fragment(headers), Some((_, 0, IpNumber::UDP))) {
+        return Some((parsed, payload));
+    }
+    let (udp, data) = UdpHeader::from_slice(payload).ok()?;
+    parsed.source.set_port(udp.source_port);
+    parsed.destination.set_port(udp.destination_port);
+    Some((Headers { transport: Transport::Udp, ..parsed }, data))
 }
 
 /// Returns the streams from one host to another.
@@ -91,7 +120,7 @@ pub(super) fn read(payloads: &Payloads, pair: [HostId; 2]) -> Result<Streams> {
         if let Some((id, start @ UdpHeader::LEN..)) = fragment {
             later.push((id, packet, start - UdpHeader::LEN, payload.to_vec()));
         }
-        let Some(headers) = Headers::parse(headers) else { return };
+        let Some((headers, payload)) = parse(headers, payload) else { return };
         let Some(leg) = Leg::of(pair[0], pair[1], &headers) else { return };
         let base = if let Transport::Tcp(tcp) = headers.transport { tcp.sequence } else { 0 };
         let known = latest.get(&leg).and_then(|&place| {

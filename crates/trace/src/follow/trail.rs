@@ -42,6 +42,7 @@ pub(super) struct Hop {
 #[derive(Clone, Copy)]
 pub(super) enum Doubt {
     LittleInCommon,
+    MayBeBoilerplate,
     SeveralSources(usize),
 }
 
@@ -65,6 +66,9 @@ impl fmt::Display for Doubt {
             Self::LittleInCommon => {
                 f.write_str("it has only a few telling bytes in common with what came")
             }
+            Self::MayBeBoilerplate => f.write_str(
+                "it has only bytes that may be boilerplate in common with what came, and differs in some that no other message has",
+            ),
             Self::SeveralSources(count) => write!(f, "the same bytes had come {count} times"),
         }
     }

@@ -189,4 +189,5 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The book](book.md): testing what the pages say.
 - [Measures](measures.md): what is kept of them, and which hosts are excused.
 - [Comparisons](comparisons.md): a test that holds with few seeds and many figures.
+- [Lines that are never flushed](unflushed-lines.md): why no rule replaces the knowledge of two buffers.
 - [Following a message](following.md): linking by content, naming descriptors, and joining connections at NATs.

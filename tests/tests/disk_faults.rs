@@ -295,10 +295,7 @@ checks: [{ must_not_print: torn }]";
 fn glibcs_report_is_told_from_a_programs_own_wherever_it_stands() {
     let abort_after = |words: &str| {
         let bench = Bench::default();
-        bench.write(
-            "app",
-            format!("echo x 2> /dev/null > file || {{ printf '{words}' >&2; kill -ABRT $$; }}"),
-        );
+        bench.write("app", format!("echo x > file || {{ printf '{words}' >&2; kill -ABRT $$; }}"));
         let faults = "faults: [{ do: disk_full, at: 0s, for: 500ms }]";
         bench.run(&(tidelock_tests::alone("sh", "/scenario/app") + faults), "run", "")
     };

@@ -494,7 +494,8 @@ fn last_words_are_the_whole_services_wherever_they_went_and_are_no_older_than_a_
     for (script, code) in [
         (format!("{say} > /tmp/log; seq 99999 > /tmp/data"), 0),
         (format!("{say} >&2; for n in $(seq 300); do echo > /tmp/$n; done"), 0),
-        ("ls '/the peer is away' 2> /dev/null".into(), 0),
+        ("ls '/the peer is away' 2> /tmp/errors".into(), 0),
+        ("ls '/the peer is away' 2> /dev/null".into(), 1),
         (format!("(trap '' XFSZ; ulimit -f 0; {say} > /tmp/log 2>&-)"), 0),
         (format!("{{ {say}; sleep 2; echo bye; }} > /tmp/log"), 1),
         ("exec > /tmp/log; printf 'the peer is away\\nb'; sleep 2; echo ye".into(), 1),

@@ -393,8 +393,9 @@ fn a_defect_is_not_excused_for_being_reported_where_nobody_looks() {
     let twice = "import ctypes as c; l = c.CDLL(None); l.malloc.restype = c.c_void_p; p = c.c_void_p(l.malloc(9)); l.free(p); l.free(p)";
     for place in ["/dev/null", "&-"] {
         let after_error = |code: &str| {
-            let script =
-                format!("exec 2>{place}; echo x > f && exec sleep 999; python3 -c \"{code}\"");
+            let script = format!(
+                "exec sh -c ''echo x > f && exec sleep 999; python3 -c \"$0\"'' \"{code}\" 2>{place}"
+            );
             run(&shell(&script, RUNNING), "faults: [{ do: disk_full, at: 0s, for: 5s }]").0
         };
         after_error(twice).expect(1).says("double free");

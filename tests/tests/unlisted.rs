@@ -267,3 +267,46 @@ fn a_parent_may_take_its_time_once_its_child_has_announced_the_end_and_named_the
         ],
     );
 }
+
+#[test]
+fn an_error_that_a_script_discards_excuses_no_end() {
+    let asks = &format!("db: exited with 1{UNDECIDED}");
+    check_signatures(
+        "",
+        "",
+        FULL_DISK,
+        [
+            ("echo x > f && sleep 99; exit 1", ""),
+            ("echo x 2> /dev/null > f && sleep 99; exit 1", asks),
+            ("echo x 2>&- > f && sleep 99; exit 1", asks),
+            ("exec 2> /dev/null; echo x > f && sleep 99; exit 1", asks),
+            ("touch f 2> /dev/null && sleep 99; exit 1", asks),
+            (
+                "echo x 2> /dev/null > f && sleep 99; echo a record is missing; exit 1",
+                &format!("db: exited with 1: a record is missing{UNDECIDED}"),
+            ),
+            ("echo x 2> /dev/null > f || { echo no space left; exit 1; }; sleep 99", ""),
+            ("exec perl -e 'open F, q(>f) or die $!; sleep' 2> /dev/null", ""),
+            ("exec bash -c 'echo x > f && sleep 99; exit 1' 2> /dev/null", ""),
+        ],
+    );
+}
+
+#[test]
+fn a_report_just_before_exec_is_the_old_programs() {
+    let report = |end: &str| format!("print STDERR q(panic: lost){end}");
+    let execs = |words: &str, next: &str| format!("perl -e '{words}; exec @ARGV' {next}");
+    let (whole, unfinished) = (&report(", $/"), &report(""));
+    let cases = [
+        (&*execs(whole, "sleep 99"), "db/perl: reported: panic: lost"),
+        (&execs(unfinished, "sleep 99"), "db/perl: reported: panic: lost"),
+    ];
+    check_signatures("", "allow: [{ program: sleep, report: lost }]", "", cases);
+    let repeats = execs(whole, "sh -c 'echo panic: lost >&2; sleep 99'");
+    check_signatures(
+        "",
+        "allow: [{ program: perl, report: lost }]",
+        "",
+        [(&execs(whole, "sleep 99"), ""), (&repeats, "db: reported: panic: lost")],
+    );
+}

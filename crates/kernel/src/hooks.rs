@@ -16,8 +16,10 @@ use crate::prelude::*;
 /// Where a process writes text that the trace has no copy of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Destination {
-    /// Descriptor 2, and what it leads to if it is open, unless that is an output or a text file.
-    Stderr(Option<FileId>),
+    /// Descriptor 2, and what it leads to, unless that is an output or a text file.
+    Stderr(FileId),
+    /// Descriptor 2, if it is closed or leads to `/dev/null`.
+    Discarded,
     /// A server's descriptor 1, which is a pipe. It is told of only after an error of the disk, for its last words.
     PipedStdout,
     /// A pipe, or what stands in for one. It is told of only for the line of `ready` that a relay may take from it.
@@ -88,6 +90,8 @@ pub trait Hooks {
     /// The caller has written `bytes` to a `stream` of a `command` that an order has started.
     fn relay_output(&mut self, command: Pid, stream: Stream, bytes: &[u8]);
 
+    /// The caller is about to become another program.
+    fn on_exec(&mut self);
     /// A thread has ended, or has become another program.
     fn on_thread_end(&mut self, tid: Tid);
     /// The caller's process is ending.

@@ -1,11 +1,12 @@
 //! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
 //!
 //! Only output and listed logs are what they said. Text in an *unlisted* file may be data, and is kept apart.
+//! So is what went to `/dev/null`, except for the end of a process that was given no other standard error.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
-use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
+use tidelock_protocol::record::{Action, DISCARDED, Event, Record, Status, Stream};
 use tidelock_protocol::text::is_control;
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::{Instant, Span};
@@ -113,6 +114,8 @@ struct Reader {
     held_second: Option<Instant>,
     /// Whether the next end follows an error of the disk.
     gives_up: bool,
+    /// Whether the next end is that of a process which was started with its standard error discarded.
+    is_mute: bool,
     /// It has no reports yet.
     transcript: Transcript,
 }
@@ -245,6 +248,9 @@ impl Reader {
             } => {
                 self.keep(Outlet::Output(stream), at, writer, bytes.to_vec());
             }
+            Event::Said { bytes: [], unlisted, .. } if unlisted == DISCARDED.as_bytes() => {
+                self.is_mute = true;
+            }
             Event::Said { process, since, bytes, unlisted } => {
                 let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes).split(|&byte| byte == b'\n');
                 let lines = &Vec::from_iter(lines.map(without_header)).join(&b'\n')[..];
@@ -335,6 +341,7 @@ impl Reader {
         let Process { planned, parent, .. } = self.process(id);
         let usual = second_before(at);
         let since = self.held_second.take().unwrap_or(usual);
+        let is_mute = std::mem::take(&mut self.is_mute);
         if std::mem::take(&mut self.gives_up)
             || status.is_crash()
             || self.judged.contains(&(at, id))
@@ -346,7 +353,7 @@ impl Reader {
                 }
             }
             self.tails.retain(|_, tail| !tail.writes.is_empty());
-            let (words, filed) = self.last_words_of(planned, since);
+            let (words, filed) = self.last_words_of(planned, since, is_mute);
             let living = |id: &u32| self.processes.get(id).filter(|process| process.is_alive());
             let ancestors = std::iter::successors(Some(parent), |id| Some(living(id)?.parent));
             let ancestors = ancestors.take(self.processes.len()).collect();
@@ -365,6 +372,7 @@ impl Reader {
         &self,
         planned: Option<u32>,
         since: Instant,
+        is_mute: bool,
     ) -> (Vec<Said>, BTreeMap<Rc<str>, Vec<Said>>) {
         let is_recent = |at: Instant| since <= at;
         let (mut cutter, mut lines) = (Lines::default(), Vec::new());
@@ -380,6 +388,7 @@ impl Reader {
         let (mut words, mut filed) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (at, (writer, outlet), text) in lines {
             let place = match outlet {
+                Outlet::Unlisted(file) if is_mute && **file == *DISCARDED => &mut words,
                 Outlet::Unlisted(file) => filed.entry(file.clone()).or_default(),
                 _ => &mut words,
             };

@@ -47,6 +47,10 @@ pub fn open(
     }
 }
 
+pub fn is_null(kernel: &Kernel, file: FileId) -> bool {
+    kernel.files[file].object_as::<Device>().is_some_and(|device| device.number == NULL)
+}
+
 impl Device {
     fn is_random(&self) -> bool {
         matches!(self.number, RANDOM | URANDOM)

@@ -5,7 +5,7 @@ use tidelock_protocol::record::Event;
 
 use super::{context, exit};
 use crate::file::Pipe;
-use crate::filesystem::Access;
+use crate::filesystem::{Access, device};
 use crate::memory::{self, Program};
 use crate::prelude::*;
 use crate::signal::{self, SigAltStack, Signal, timer};
@@ -25,6 +25,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
         return exit::end_process(kernel, ending);
     }
     timer::delete(kernel, pid, 0..);
+    kernel.on_exec();
 
     take_credentials(kernel, &mut program);
     let thread = kernel.thread();
@@ -33,10 +34,13 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     thread.signals.leave_handler();
     let streams = [Fd(0), Fd(1)].map(|fd| kernel.process().descriptors.get(fd));
     let is_piped = streams.iter().flatten().any(|open| kernel.files[open.file].is::<Pipe>());
+    let stderr = kernel.process().descriptors.get(Fd(2)).ok();
+    let is_mute = stderr.is_none_or(|open| device::is_null(kernel, open.file));
     let process = kernel.process();
     // What a fork writes on its parent's behalf, such as the trace of `set -x`, is none of the program's words.
     process.history.deeds.has_written &= process.has_execed || process.guardian() == Pid::INIT;
     process.history.note_exec(program.installed.clone(), is_piped);
+    process.history.began_mute = is_mute;
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);

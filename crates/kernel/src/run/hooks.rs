@@ -118,6 +118,10 @@ impl Hooks for Kernel {
         supervisor::orders::tasks::relay(self, command, stream, bytes);
     }
 
+    fn on_exec(&mut self) {
+        supervisor::on_exec(self);
+    }
+
     fn on_thread_end(&mut self, tid: Tid) {
         self.chaos.iter_mut().for_each(|chaos| chaos.forget_thread(tid));
         supervisor::on_thread_end(self, tid);

@@ -58,8 +58,8 @@ use self::faults::Faults;
 pub use self::faults::enqueue;
 pub use self::healing::is_quiet;
 pub use self::lines::{
-    end_all_lines, note_unflushed_text, on_abandoned_line, on_file_text, on_last_line, on_output,
-    on_rejoined_line, on_text, on_thread_end,
+    end_all_lines, note_unflushed_text, on_abandoned_line, on_exec, on_file_text, on_last_line,
+    on_output, on_rejoined_line, on_text, on_thread_end,
 };
 pub use self::memory::{on_full_container, on_memory_growth};
 pub use self::notice::receive;

@@ -4,6 +4,7 @@
 
 use super::transfer::Direction;
 use crate::file::{Output, Pipe, Transfer, terminal};
+use crate::filesystem::device;
 use crate::hooks::Destination;
 use crate::prelude::*;
 use crate::socket::Socket;
@@ -64,7 +65,9 @@ pub fn follow_write(
         offered.overhear_as(kernel, bytes, Destination::Elsewhere(file));
     }
     if is_stderr {
-        offered.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
+        let is_null = device::is_null(kernel, file);
+        let stderr = if is_null { Destination::Discarded } else { Destination::Stderr(file) };
+        offered.overhear_as(kernel, bytes, stderr);
     } else if fd == STDOUT && is_pipe && kernel.is_server_with_disk_error() {
         offered.overhear_as(kernel, bytes, Destination::PipedStdout);
     }
@@ -85,7 +88,7 @@ pub(super) fn on_refusal(
     if let (Direction::Write, STDERR) = (direction, fd)
         && let Some(buffer) = buffer(&kernel.user)
     {
-        buffer.rest().overhear_as(kernel, buffer.remaining(), Destination::Stderr(None));
+        buffer.rest().overhear_as(kernel, buffer.remaining(), Destination::Discarded);
     }
 }
 
@@ -97,7 +100,7 @@ pub fn on_send(kernel: &mut Kernel, fd: Fd, message: &Buffer) {
     {
         let (rest, bytes) = (message.rest(), message.remaining());
         if fd == STDERR {
-            rest.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
+            rest.overhear_as(kernel, bytes, Destination::Stderr(file));
         }
         if kernel.plan.has_history_check {
             rest.overhear_as(kernel, bytes, Destination::Elsewhere(file));

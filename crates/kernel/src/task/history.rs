@@ -16,6 +16,8 @@ pub struct History {
     pub senders: Senders,
     /// Its standard input or output was a pipe at its latest `exec`. Many filters close both before they exit.
     pub began_piped: bool,
+    /// Its standard error was closed, or led to `/dev/null`, when its program began.
+    pub began_mute: bool,
     /// It has failed in a way that fails its start, unless its parent collects it.
     pub fails_start: bool,
     latest_collected: Option<Pid>,
@@ -72,6 +74,7 @@ impl History {
 
     /// Returns the history of a child with these `ancestors`.
     pub fn for_child(&self, ancestors: Vec<Pid>) -> Self {
-        Self { ancestors, installed: self.installed.clone(), ..Self::default() }
+        let (installed, began_mute) = (self.installed.clone(), self.began_mute);
+        Self { ancestors, installed, began_mute, ..Self::default() }
     }
 }

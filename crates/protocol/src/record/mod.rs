@@ -39,6 +39,9 @@ use crate::{HostId, Instant};
 
 /// Ends the line of a backtrace at which a fault happened, if the lines above are its handler's.
 pub const FAULTED_HERE: &str = " (faulted here)";
+/// The file of an [`Event::Said`] for a standard error that is closed, or leads there. Such a record with no bytes
+/// says that the process which is ending was started so.
+pub const DISCARDED: &str = "/dev/null";
 
 /// The thread in an [`Event::Accessed`] that belongs to the io_uring request which is recorded next.
 pub const DETACHED_THREAD: u32 = 0;
@@ -336,7 +339,7 @@ pub enum Event<'a> {
         since: Instant,
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
-        /// The path of that file, if it is neither a log nor the writer's standard error. Old formats have none.
+        /// The path of that file, if it is neither a log nor the writer's standard error, or [`DISCARDED`]. Old formats have none.
         #[serde(default, serialize_with = "in_bulk")]
         unlisted: &'a [u8],
     },

@@ -1,5 +1,6 @@
 //! What a failure says of the files that `logs` doesn't list. Their text never enters its signature.
 
+use tidelock_protocol::record::DISCARDED;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_trace::Failure;
 
@@ -40,9 +41,8 @@ pub fn add_to_end(
     if let Some(file) = unlisted.excusing.filter(|_| !has_sure_report) {
         return ask(failure, EXCUSE, file);
     }
-    let files = Vec::from_iter(
-        unlisted.files.iter().take(MAX_NAMED_FILES).map(|file| excerpt(as_in_logs(file))),
-    );
+    let files = unlisted.files.iter().filter(|&&file| file != DISCARDED).take(MAX_NAMED_FILES);
+    let files = Vec::from_iter(files.map(|file| excerpt(as_in_logs(file))));
     if !files.is_empty() {
         failure.text += &format!(
             "\n  text in these files would count if `logs` listed them: {}",
@@ -54,10 +54,15 @@ pub fn add_to_end(
 
 /// Leaves `failure` undecided for this `reason`, and gives the line that lists the `file`.
 pub fn ask(failure: Failure, reason: &str, file: &str) -> Failure {
-    let (mut failure, file) = (failure.undecided(), serde_json::Value::from(as_in_logs(file)));
-    failure.text += &format!(
-        "\n  that could not be decided: {reason}. If this file is a log, give its host\n    logs: [{file}]"
-    );
+    let (mut failure, path) = (failure.undecided(), serde_json::Value::from(as_in_logs(file)));
+    failure.text += "\n  that could not be decided: ";
+    failure.text += &if file == DISCARDED {
+        format!(
+            "it depends on an error that went to {DISCARDED}. If that is the reason, don't discard it"
+        )
+    } else {
+        format!("{reason}. If this file is a log, give its host\n    logs: [{path}]")
+    };
     failure
 }
 

@@ -16,7 +16,7 @@ mod syslog;
 mod tests;
 mod unflushed;
 
-use tidelock_protocol::record::{Event, Status, Stream};
+use tidelock_protocol::record::{DISCARDED, Event, Status, Stream};
 use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 
 use self::passage::Passage;
@@ -39,8 +39,8 @@ const MAX_FINGERPRINTS: usize = MAX_PASSAGES_BYTES / MIN_PASSAGE_BYTES;
 pub struct Lines {
     /// Made for the first text.
     reader: Option<Box<Reader>>,
-    /// Those of the passages that have been recorded.
-    fingerprints: BTreeSet<u64>,
+    /// Those of the passages that have been recorded for each process's present program.
+    fingerprints: BTreeSet<(Pid, u64)>,
     passages_bytes: usize,
     /// The processes that have had a passage recorded, and still have their main thread.
     authors: BTreeSet<Pid>,
@@ -144,6 +144,22 @@ pub fn on_abandoned_line(kernel: &mut Kernel, process: Pid) {
     tell(kernel, |reader, _| reader.forget(Source::Traced(process, Stream::Log)));
 }
 
+/// The caller is about to become another program, and the trace must first have the reports of this one.
+pub fn on_exec(kernel: &mut Kernel) {
+    let process = kernel.pid();
+    end_callers_lines(kernel);
+    let own = (process, 0)..=(process, u64::MAX);
+    kernel.supervisor.lines.fingerprints.extract_if(own, |_| true).for_each(drop);
+}
+
+/// Returns when the last second of the caller's service began.
+fn end_callers_lines(kernel: &mut Kernel) -> Instant {
+    let (process, place) = (kernel.pid(), kernel.process().origin);
+    let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
+    tell(kernel, |reader, watches| reader.end_processes(watches, began, |other| other == process));
+    began
+}
+
 pub fn on_thread_end(kernel: &mut Kernel, thread: Tid) {
     tell(kernel, |reader, _| reader.end_thread(thread));
     if kernel.supervisor.lines.authors.remove(&Pid(thread.0)) {
@@ -162,8 +178,7 @@ fn record_vain_wait(kernel: &mut Kernel, Pid(process): Pid) {
 /// a child's success, or the success that the scenario expects.
 pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let (process, place) = (kernel.pid(), kernel.process().origin);
-    let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
-    tell(kernel, |reader, watches| reader.end_processes(watches, began, |other| other == process));
+    let began = end_callers_lines(kernel);
     kernel.supervisor.lines.strays.remove(&process);
     if kernel.plan.has_forbidden_lines {
         unflushed::update(kernel);
@@ -175,6 +190,10 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
         && (is_child || plan.expects(status) && service.start.disk_error.is_none());
     if status.is_crash() || !is_plain && kernel.process().owner == Owner::Service {
         record_words(kernel, place, began);
+        if kernel.process().history.began_mute {
+            let (since, unlisted) = (kernel.now, DISCARDED.as_bytes());
+            kernel.record_event(Event::Said { process: process.0, since, bytes: b"", unlisted });
+        }
     }
 }
 
@@ -252,7 +271,7 @@ fn record_passage(kernel: &mut Kernel, passage: &Passage, source: Source) {
         lines.fingerprints.clear();
     }
     let has_overflowed = lines.passages_bytes > MAX_PASSAGES_BYTES && kernel.scheduler.is_stopped();
-    if has_overflowed || !lines.fingerprints.insert(fingerprint) {
+    if has_overflowed || !lines.fingerprints.insert((passage.process, fingerprint)) {
         return;
     }
     // The trace has the output anyway, and has a limit for that.

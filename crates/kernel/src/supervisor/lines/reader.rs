@@ -2,7 +2,7 @@
 
 use core::mem::take;
 
-use tidelock_protocol::record::Stream;
+use tidelock_protocol::record::{DISCARDED, Stream};
 use tidelock_protocol::text::{WideLine, WideLines};
 use tidelock_protocol::world::Cue;
 use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
@@ -51,7 +51,7 @@ pub struct Words {
     pub at: Instant,
     pub writer: Pid,
     pub text: Vec<u8>,
-    /// The path of the file that got them, if that is [unlisted](Source::is_unlisted), and else empty.
+    /// The path of the file that got them, if that is [unlisted](Source::is_unlisted). Else [`DISCARDED`], or empty.
     pub unlisted: Rc<[u8]>,
 }
 
@@ -82,7 +82,7 @@ pub struct Reader {
 
 struct Flow {
     source: Source,
-    /// As in [`Words`].
+    /// The path of its file, if that is [unlisted](Source::is_unlisted), and else empty.
     unlisted: Rc<[u8]>,
     cutter: Cutter,
     wide: WideLines,
@@ -131,6 +131,10 @@ impl Source {
     /// Whether it is a file that is neither in `logs` nor its writer's standard error, and so may hold data.
     pub fn is_unlisted(self) -> bool {
         matches!(self, Self::Untraced(_, Destination::File { is_log: false, is_stderr: false, .. }))
+    }
+
+    fn is_discarded(self) -> bool {
+        matches!(self, Self::Untraced(_, Destination::Discarded))
     }
 
     pub fn is_lost_to_checks(self) -> bool {
@@ -275,16 +279,19 @@ impl Reader {
         });
         let (mut own, mut words) = (Vec::from_iter(own), Vec::new());
         // Of logs, unlisted files and the standard errors of many processes, none may crowd out the others.
-        let kind = |source: &Source| (source.is_file(), source.is_unlisted());
+        let kind =
+            |source: &Source| (source.is_file(), source.is_unlisted(), source.is_discarded());
         own.sort_by_key(|(source, flow)| (kind(source), core::cmp::Reverse(flow.latest.at)));
         for alike in own.chunk_by_mut(|first, second| kind(first.0) == kind(second.0)) {
-            for (_, flow) in alike.iter_mut().take(MAX_LAST_STREAMS) {
+            for (source, flow) in alike.iter_mut().take(MAX_LAST_STREAMS) {
+                let discarded = source.is_discarded().then(|| DISCARDED.as_bytes().into());
+                let unlisted = discarded.unwrap_or_else(|| flow.unlisted.clone());
                 for (at, text) in flow.take_last_words(since) {
                     words.push(Words {
                         at,
                         writer: flow.latest.process,
                         text,
-                        unlisted: flow.unlisted.clone(),
+                        unlisted: unlisted.clone(),
                     });
                 }
             }

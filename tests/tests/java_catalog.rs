@@ -96,6 +96,7 @@ fn what_cannot_be_read_is_no_pass() {
             "java.util.function.BiConsumer<String, Object> it = com.antithesis.sdk.Assert::reachable;",
             PLAIN,
         ),
+        ("count++;", r"sed -i 's/count/\xffount/' classes/App.class && cp -r classes catalog"),
         ("", "truncate -s -9 classes/App.class && jar cf catalog/app.jar -C classes ."),
     ] {
         sweep(body, packs).expect(1).says("must_reach");

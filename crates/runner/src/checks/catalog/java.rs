@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{Cursor, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use cafebabe::attributes::{AttributeData, CodeData};
 use cafebabe::bytecode::Opcode;
@@ -53,7 +54,8 @@ struct Scanner {
 impl Scanner {
     fn read(&mut self, bytes: &[u8], depth: u32) -> Option<()> {
         if bytes.starts_with(CLASS_MAGIC) {
-            return self.read_class(bytes);
+            // The parser panics at some names that are not UTF-8.
+            return catch_unwind(AssertUnwindSafe(|| self.read_class(bytes))).ok()?;
         }
         let depth = depth.checked_sub(1)?;
         let mut archive = ZipArchive::new(Cursor::new(bytes)).ok()?;

@@ -117,8 +117,9 @@ fn a_fault_that_halts_a_server_before_it_is_ready_fails_the_run_and_blames_nobod
     for kind in ["kill", "pause", "crash", "disk_full"] {
         let with = |fault: Value| run(json!({ "hosts": { "db": db }, "faults": [fault] }));
         let (bench, ended) = with(json!({ "do": kind, "at": "2s" }));
-        ended.expect(1).says("before it was ever ready, on db");
+        ended.expect(1).says("before it was ever ready, on db").says("could not be decided");
         let failures = &bench.json("run/manifest.json")["failures"];
+        assert_eq!(failures[0]["signature"], "a fault halted db before it was ever ready");
         assert!(failures[0]["host"].is_null() && failures[1].is_null(), "{failures}");
         with(json!({ "do": kind, "at": "2s", "for": "9s" })).1.expect(0);
         with(json!({ "do": kind, "at": "9s" })).1.expect(0);

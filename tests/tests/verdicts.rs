@@ -167,7 +167,7 @@ fn a_sweep_in_which_no_assertion_is_ever_written_fails() {
     bench
         .run(&scenario, "run", "")
         .expect(1)
-        .says("undecided: assertion \"the SDK writes something");
+        .says("undecided: this seed can't be fully judged unless the SDK writes something");
     bench.tidelock("sweep scenario.yaml --seeds 1..3 --store store").expect(1).says("no seed met");
     bench
         .tidelock("hunt scenario.yaml --runs 3 --store hunted")
@@ -195,7 +195,11 @@ fn scripts_are_told_that_an_undecided_run_has_failed() {
     let bench = Bench::default();
     let rest = "host_option_defaults: { logs: [db.log] }\nchecks: [{ must_not_print: PANIC }]";
     bench.write("scenario.yaml", alone("touch", "bd.log") + rest);
-    bench.tidelock("sweep scenario.yaml --seeds 1..1 --store store").expect(1);
+    let unopened = "a program writes to the log db.log";
+    let run = bench.tidelock("run scenario.yaml --out run").expect(1);
+    run.says(&format!("undecided: this seed can't be fully judged unless {unopened}"));
+    let sweep = bench.tidelock("sweep scenario.yaml --seeds 1..1 --store store").expect(1);
+    sweep.says(&format!("failed: no seed met the condition for a verdict, that {unopened}"));
     let line: Value = bench.tidelock("results store --json").expect(0).stdout.parse().unwrap();
     assert_eq!(line["outcome"], "failed");
     assert_eq!(line["failures"], json!(["not met: a program writes to the log db.log"]));

@@ -241,6 +241,10 @@ pub fn summarise(finished: &Finished) -> Exit {
         note,
         unmet.filter_map(|(name, _)| match tidelock_runner::fault_of_claim(name) {
             Some(fault) => Some(format!("warning: {fault} never struck in this seed")),
+            None if is_about_input(name) => {
+                let condition = name.escape_debug();
+                Some(format!("{}: this seed can't be fully judged unless {condition}", kind(name)?))
+            }
             None => Some(format!("{}: assertion {name:?} was not met in this seed", kind(name)?)),
         }),
     );

@@ -413,9 +413,17 @@ impl Unmet {
             }
             (false, Some(fault)) => format!("failed: {fault} struck in no {noun}"),
             (true, None) => {
-                format!("undecided: only a {noun} without a result may meet the assertion {name:?}")
+                format!("undecided: only a {noun} without a result may meet {}", Self::words(name))
             }
-            (false, None) => format!("failed: no {noun} met the assertion {name:?}"),
+            (false, None) => format!("failed: no {noun} met {}", Self::words(name)),
+        }
+    }
+
+    /// Tells a program's assertion from what a check needs before it can judge.
+    pub(crate) fn words(claim: &str) -> String {
+        match is_about_input(claim) {
+            true => format!("the condition for a verdict, that {}", claim.escape_debug()),
+            false => format!("the assertion {claim:?}"),
         }
     }
 }

@@ -208,7 +208,7 @@ impl Tally {
         for name in &unmet.names {
             match unmet.is_undecided || self.is_blind() {
                 true => writeln!(text, "{}", unmet.line("run", name)).ok(),
-                false => writeln!(text, "note: no run met the assertion {name:?}").ok(),
+                false => writeln!(text, "note: no run met {}", Unmet::words(name)).ok(),
             };
         }
         text + comparison + &self.status()

@@ -139,9 +139,7 @@ pub fn never_seen_to_work(
     let cut_short =
         |name: &str| format!("churn cut every start of {name} short before it was ready or done");
     let failure = |((name, _), path): ((String, u32), String)| {
-        let text =
-            format!("{}, so the run shows nothing of it; make `online` longer", cut_short(&path));
-        Failure { undecided: true, ..Failure::new(None, None, text, cut_short(&name)) }
+        never_shown(&cut_short(&path), cut_short(&name), "make `online` longer")
     };
     excused.into_iter().map(failure).collect()
 }
@@ -225,11 +223,16 @@ fn never_stopped(subject: Subject<'_>, service: &Service<'_>, run_end: &RunEnd) 
 /// can't pass.
 fn halted_before_ready(subject @ Subject { host, planned }: Subject<'_>) -> Failure {
     let halted = |name: &str| format!("a fault halted {name} before it was ever ready");
-    let text = format!(
-        "{}, on {host}, so the run shows nothing of it; `faults_after` makes faults wait",
-        halted(&planned.path)
-    );
-    Failure { undecided: true, ..Failure::new(None, None, text, halted(&subject.name())) }
+    let what = format!("{}, on {host}", halted(&planned.path));
+    never_shown(&what, halted(&subject.name()), "`faults_after` makes faults wait")
+}
+
+/// A doubt about a process that never had its chance. No sure failure has its `signature`, so that
+/// needs no mark, and stays as stores and lists of known failures have it.
+fn never_shown(what: &str, signature: String, advice: &str) -> Failure {
+    let text =
+        format!("{what}\n  that could not be decided: the run shows nothing of it; {advice}");
+    Failure { undecided: true, ..Failure::new(None, None, text, signature) }
 }
 
 /// The last start of a process that should have ended has outlasted the run.

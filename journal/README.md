@@ -174,6 +174,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A shell in the past, and what Ctrl-C keeps](shell.md): getting into a copy of a run, and when its time moves.
 - [Homes that no later process can move](homes.md): which hosts get addresses of their own.
 - [Quick commands](commands.md): reading traces on all processors, paying once for each file, Python's times, and Ctrl-C.
+- [JSON, default outputs and retired keys](command-line.md): one object for a command, names that are refused if taken, and stored texts that are migrated.
 - [A newcomer's first hour](first-hour.md): what worked from a fresh clone, and what didn't.
 - [Does a stranger's system run at the first try?](first-try.md): a trial of twenty systems.
 - [Starting from a Compose file](compose.md): the importer, and scenarios with no wrapper scripts.

@@ -9,14 +9,10 @@
 A closed run may lack that attribute: one of an earlier release, a copy by plain `cp`, or one on a file system that has none. It is hidden if it is called `*.run` or `*.store`.
 To hide such names from their owner too, by their mode, was rejected: under `umask 077` a real folder of data such as `kv.store` would vanish, and the digest would depend on the umask.
 
-**Still open.** A closed, unlabelled run under another name is shown, and a closed folder of data under such a name is not. Nothing else that shows from outside tells them apart, so the run warns by name.
+**Under other names.** Such a run under another name, or a closed folder of data under such a name, [is refused to whoever can tell](renamed-closed-run-shown.md).
 
 **What failed.** The first fix refused the run at any closed entry. An independent test of it found that a container's private data folder then refused every Python script beside it.
 To hide all closed entries would only have moved the bug, since an ordinary private folder would then give the second digest.
-
-**Why the rest has no fix.** Take two projects, one with a closed copy of a run and one with a closed folder of data, under the same name. Their owner must get two digests, since only the data is shown.
-The other user can't tell the projects apart, and so gets one digest for both, which is wrong for one of them. To show the owner every unlabelled run that others can't enter would make the two agree,
-but then, under `umask 077` on a file system without attributes, each run would change the digest of the next. To label such a run when its owner's guests meet it would help only those who come later, and change their digest with no change of files. The difference is at least on record: the two manifests list other inputs.
 
 **Test.** `entries_that_the_user_may_not_open_change_no_digest` and the test after it in `hidden_files.rs`.
 

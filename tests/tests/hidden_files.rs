@@ -56,6 +56,36 @@ fn a_closed_copy_of_a_run_is_known_by_its_name_and_any_closed_folder_is_named() 
         .says("you may not enter \"/scenario/backup\"");
 }
 
+#[test]
+fn whoever_can_see_that_a_private_entry_misleads_others_gets_no_second_digest() {
+    let bench = Bench::default();
+    let set_mode =
+        |name, mode| fs::set_permissions(bench.path(name), Permissions::from_mode(mode)).unwrap();
+    bench.write("s.yaml", alone("/bin/ls", "/scenario"));
+    bench.tidelock("run s.yaml --out first").expect(0);
+    bench.tidelock("report first --out first.html").expect(0);
+    for (name, command, advice) in [
+        ("backup", "cp -r first backup", "Move it away"),
+        ("copy.html", "cat first.html >copy.html", "Move it away"),
+        ("data.store", "mkdir data.store", "Rename it"),
+    ] {
+        execute(Command::new("sh").args(["-c", command]).current_dir(bench.path(""))).expect(0);
+        let run = |out: &str| bench.tidelock(&format!("run s.yaml --out {name}-{out}"));
+        set_mode("", 0o755);
+        set_mode(name, 0o700);
+        run("private").expect(2).says(name).says(advice);
+        // Nobody else gets as far as this entry, as under `umask 077`.
+        set_mode("", 0o700);
+        run("alone").expect(0);
+        set_mode("", 0o755);
+        set_mode(name, 0o755);
+        run("open").expect(0);
+        let digest = bench.digest(&format!("{name}-open"));
+        assert_eq!(digest, bench.digest(&format!("{name}-alone")));
+        assert_eq!(digest == bench.digest("first"), name != "data.store");
+    }
+}
+
 /// Runs `s.yaml` as a user who may not open the entries of these `names`.
 fn run_without(bench: &Bench, names: &[&str], out: &str) -> Ended {
     // Root may open anything, unless it gives that up.

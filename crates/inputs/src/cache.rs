@@ -19,8 +19,8 @@ pub fn user_cache() -> Option<PathBuf> {
 pub fn make_hidden_folder(path: &Path) -> io::Result<()> {
     make_parent(parent_of(path))?;
     let folder = private::folder(path, |_| true)?;
+    label::put_on(folder.as_file());
     if folder.file(MARKER).is_err() {
-        label::put_on(folder.as_file());
         File::create(path.join(MARKER))?;
     }
     Ok(())

@@ -23,6 +23,10 @@ use crate::{Error, Fact, Name, Result, is_oci_layout, lock};
 const HIDDEN_PREFIX: &[u8] = b".tidelock-";
 /// How the names of runs and stores end, by default or in the manual.
 const OUR_EXTENSIONS: [&str; 2] = ["run", "store"];
+const UNLABELLED: &str = "is Tidelock's own and hidden from guests, but users who may not open it \
+    can't tell, and would get another digest. Move it away, or open it to them with `chmod go+rX`";
+const MISNAMED: &str = "looks like a run or a store to users who may not open it, \
+    who would get another digest. Rename it, or open it to them with `chmod go+rX`";
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -105,11 +109,11 @@ impl Folder {
                 None => metadata = real.metadata()?,
             }
         }
-        Ok(self.describe(real, &metadata))
+        self.describe(real, &metadata)
     }
 
-    fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
-        if !(metadata.is_file() || metadata.is_dir()) || self.is_ours(real, metadata) {
+    fn describe(&self, real: &Path, metadata: &Metadata) -> io::Result<Fact> {
+        Ok(if !(metadata.is_file() || metadata.is_dir()) || self.is_ours(real, metadata)? {
             Fact::Missing
         } else if metadata.is_dir() {
             Fact::Directory
@@ -119,35 +123,39 @@ impl Folder {
                 executable: metadata.mode() & 0o111 != 0,
                 modified: Some(metadata.mtime()),
             }
-        }
+        })
     }
 
-    /// Whether Tidelock has made this file or folder. One that this user may not open is known by its label.
-    /// A copy has lost that, so a closed folder in a mount is also known by its name.
-    fn is_ours(&self, real: &Path, metadata: &Metadata) -> bool {
+    /// Whether Tidelock has made this file or folder. A user who may not open it goes by its label and its name.
+    /// Where those mislead, a user who may open it gets an error, so that the two never get different answers.
+    fn is_ours(&self, real: &Path, metadata: &Metadata) -> io::Result<bool> {
+        let is_mounted = matches!(self.links, Links::Mounted { .. });
         let by_content = match metadata.is_dir() {
-            true if real == self.root => Ok(false),
+            true if real == self.root => return Ok(false),
             true if real.join(PARENT_MARKER).exists() && self.looks_empty(real) => Ok(true),
             true => real.join(MARKER).try_exists(),
+            false if !is_mounted => return Ok(is_bundle(real, metadata.len())),
             false if is_bundle(real, metadata.len()) => Ok(true),
-            false if matches!(self.links, Links::Mounted { .. }) => is_export(real),
-            false => Ok(false),
+            false => is_export(real),
         };
-        let has_our_name = || {
-            metadata.is_dir()
-                && matches!(self.links, Links::Mounted { .. })
-                && real
-                    .extension()
-                    .is_some_and(|end| OUR_EXTENSIONS.iter().any(|ours| end == *ours))
-        };
-        by_content.unwrap_or_else(|_| label::is_on(real) || has_our_name())
+        let has_our_name = metadata.is_dir()
+            && is_mounted
+            && real.extension().is_some_and(|end| OUR_EXTENSIONS.iter().any(|ours| end == *ours));
+        let from_outside = || has_our_name || label::is_on(real);
+        let Ok(is_ours) = by_content else { return Ok(from_outside()) };
+        if is_private(real, metadata) && is_ours != from_outside() {
+            let why = if is_ours { UNLABELLED } else { MISNAMED };
+            return Err(io::Error::other(format!("{real:?} {why}")));
+        }
+        Ok(is_ours)
     }
 
     /// Whether the folder holds nothing but hidden folders and names. No link is followed.
     fn looks_empty(&self, real: &Path) -> bool {
         let is_unseen = |entry: DirEntry| {
+            let is_ours = |folder: Metadata| self.is_ours(&entry.path(), &folder).unwrap_or(false);
             is_hidden(&entry.file_name())
-                || entry.metadata().is_ok_and(|it| it.is_dir() && self.is_ours(&entry.path(), &it))
+                || entry.metadata().is_ok_and(|it| it.is_dir() && is_ours(it))
         };
         real.read_dir().is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_unseen)))
     }
@@ -269,13 +277,25 @@ fn is_kernels(path: &Path) -> bool {
     statfs(path).is_ok_and(|it| matches!(it.f_type, PROC_SUPER_MAGIC | SYSFS_MAGIC))
 }
 
+/// Whether, by owners and modes, somebody may enter the folder that holds `real` and may not open `real` itself.
+fn is_private(real: &Path, metadata: &Metadata) -> bool {
+    // For the owner, the group and others: the bit that lets them enter a folder, or read a file.
+    const ALL: u32 = 0o111;
+    let admitted = (metadata.mode() >> if metadata.is_dir() { 0 } else { 2 }) & ALL;
+    let lets_more_in = |parent: Metadata| {
+        (parent.uid(), parent.gid()) != (metadata.uid(), metadata.gid())
+            || parent.mode() & ALL & !admitted != 0
+    };
+    admitted != ALL && real.parent().is_some_and(|parent| parent.metadata().is_ok_and(lets_more_in))
+}
+
 /// Whether guests are shown no entry of this name.
 pub fn is_hidden(name: &OsStr) -> bool {
     name.as_bytes().starts_with(HIDDEN_PREFIX)
 }
 
 /// Returns the name of a folder in `real` that this user may not enter, and that has no label. Nothing shows
-/// whether it is a run, which its owner's guests would not see.
+/// whether it is a run, which guests should not see.
 pub fn first_closed_folder(real: &Path) -> Option<Name> {
     let is_closed = |entry: &DirEntry| {
         entry.file_type().is_ok_and(|kind| kind.is_dir())

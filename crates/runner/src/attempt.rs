@@ -363,7 +363,7 @@ fn closed_folder_among(listing: &Listing, scenario: &Scenario) -> Option<String>
             |mount: &Mount| Some(mount.real.join(guest.as_path().strip_prefix(&mount.guest).ok()?));
         let name = first_closed_folder(&scenario.places().mounts.iter().find_map(real_place)?)?;
         let folder = guest.as_path().join(name.as_path());
-        Some(format!("you may not enter {folder:?}, so a user who may can get another digest"))
+        Some(format!("you may not enter {folder:?}, so guests see it even if it is a run"))
     })
 }
 

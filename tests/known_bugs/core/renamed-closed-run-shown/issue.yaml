@@ -1,3 +1,0 @@
-gravity: 3
-kind: second digest
-summary: "A plain copy of a run that the user may not enter is shown to guests unless it is called `*.run` or `*.store`. That user is warned, and gets another digest than its owner."

@@ -299,6 +299,14 @@ fn undefined_flags_are_clear_when_a_program_is_counted() {
 }
 
 #[test]
+fn the_x87_units_condition_codes_are_the_models_when_a_program_is_counted() {
+    let bench = Bench::with_program("condition_codes");
+    bench.run(&counted(&alone("./condition_codes", "")), "run", "").expect(0);
+    let expected = "all tried\n100\n4200\nSIGFPE at 2\nSIGFPE at 2\n";
+    assert_eq!(bench.output("run", "host", "stdout"), expected);
+}
+
+#[test]
 fn a_long_string_instruction_can_be_interrupted_when_it_is_counted() {
     let bench = Bench::with_program("strings");
     bench.run(&counted(&alone("./strings", "")), "run", "").expect(0);

@@ -35,6 +35,8 @@ pub const UNKNOWN_RETURN: u32 = SLOTS + 56;
 /// the store of the block before it.
 pub const COUNTERS: u32 = SLOTS + 64;
 pub const COUNTER_COUNT: usize = 16;
+/// The 28 bytes that `fnstenv` stores.
+pub const X87_ENVIRONMENT: u32 = SLOTS + 2048;
 const TABLES: u32 = SLOTS + 4096;
 
 #[derive(Clone, Copy)]

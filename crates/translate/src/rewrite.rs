@@ -13,7 +13,7 @@ use crate::emit::*;
 use crate::heads::{Entries, compare, head};
 use crate::least;
 use crate::region::*;
-use crate::undefined::Undefined;
+use crate::undefined::{Undefined, clear_condition_codes};
 
 /// Translates a block that was first reached by `edge`.
 pub fn block(
@@ -207,6 +207,9 @@ impl<'a> Body<'a> {
             && self.out.is_counted
         {
             self.check_short_shift(instruction);
+        }
+        if self.out.is_counted {
+            clear_condition_codes(instruction, self.out);
         }
         if matches!(instruction.code(), Code::Popfq | Code::Popfw) {
             self.out.mark(ip, MarkKind::Rewritten);

@@ -1,11 +1,12 @@
 //! The flags that the manuals leave undefined, and that each make of processor sets in its own way. A
 //! translation clears them after their instruction, unless they are overwritten before anything can look.
+//! The x87 unit's condition codes are [cleared beforehand](clear_condition_codes).
 
 use iced_x86::{FlowControl, Instruction, Mnemonic, OpKind, RflagsBits as Flag};
 
 use crate::decode::{Decoded, may_fault};
-use crate::emit::{Emitter, RAX, RCX};
-use crate::region::{SAVED_BASE, SAVED_RCX};
+use crate::emit::{Emitter, MarkKind, RAX, RCX};
+use crate::region::{SAVED_BASE, SAVED_RCX, X87_ENVIRONMENT};
 
 const SHORT_JZ: u8 = 0x74;
 /// Where `lahf` and `seto al` put each flag.
@@ -83,17 +84,52 @@ impl Undefined {
             out.put(&[0x25]); // and eax, immediate
             out.put(&(!bits).to_le_bytes());
         };
-        out.save(RAX, SAVED_BASE);
-        out.put(&[0x9f, 0x0f, 0x90, 0xc0]); // lahf; seto al
-        if self.always != 0 {
-            clear(out, self.always);
+        with_flags_in_ax(out, |out| {
+            if self.always != 0 {
+                clear(out, self.always);
+            }
+            for (bits, flags) in self.by_count.into_iter().filter(|it| it.0 != 0 && it.1 != 0) {
+                out.relative(&[0xf6, 0x05], SAVED_RCX, &[bits]); // test byte [count], bits
+                out.skip(SHORT_JZ, |out| clear(out, flags));
+            }
+        });
+    }
+}
+
+/// What `write` emits may change the real flags. The guest's are [in `ax`](IN_AX) meanwhile.
+fn with_flags_in_ax(out: &mut Emitter, write: impl FnOnce(&mut Emitter)) {
+    out.save(RAX, SAVED_BASE);
+    out.put(&[0x9f, 0x0f, 0x90, 0xc0]); // lahf; seto al
+    write(out);
+    out.put(&[0x04, 0x7f, 0x9e]); // add al, 0x7f; sahf
+    out.restore(RAX, SAVED_BASE);
+}
+
+/// Clears those condition codes of the x87 unit that one processor clears at `instruction`, and another may keep.
+/// This comes before the instruction, which can then still set a code that it defines.
+///
+/// Every make keeps the other undefined codes, and programs rely on that when they pop an operand between a
+/// comparison and `fnstsw`.
+pub fn clear_condition_codes(instruction: &Instruction, out: &mut Emitter) {
+    use Mnemonic::*;
+    /// The status word's upper byte, and its bits other than C0 to C3.
+    const CODES_AT: u32 = X87_ENVIRONMENT + 5;
+    const NOT_CODES: u8 = 0xb8;
+    match instruction.mnemonic() {
+        Ffree | Ffreep | Fcomi | Fcomip | Fucomi | Fucomip | Fcmovb | Fcmovbe | Fcmove | Fcmovu
+        | Fcmovnb | Fcmovnbe | Fcmovne | Fcmovnu => {
+            // An exception that is pending comes here, as it would at the instruction.
+            out.mark(instruction.ip(), MarkKind::Rewritten);
+            out.put(&[0xd9, 0xf7, 0xd9, 0xf6]); // fincstp; fdecstp, which clear C1
         }
-        for (bits, flags) in self.by_count.into_iter().filter(|it| it.0 != 0 && it.1 != 0) {
-            out.relative(&[0xf6, 0x05], SAVED_RCX, &[bits]); // test byte [count], bits
-            out.skip(SHORT_JZ, |out| clear(out, flags));
+        // These define the bits of a quotient only if the remainder is complete, and is a number.
+        Fprem | Fprem1 => {
+            out.mark(instruction.ip(), MarkKind::Rewritten);
+            out.relative(&[0xd9, 0x35], X87_ENVIRONMENT, &[]); // fnstenv
+            with_flags_in_ax(out, |out| out.relative(&[0x80, 0x25], CODES_AT, &[NOT_CODES])); // and
+            out.relative(&[0xd9, 0x25], X87_ENVIRONMENT, &[]); // fldenv
         }
-        out.put(&[0x04, 0x7f, 0x9e]); // add al, 0x7f; sahf
-        out.restore(RAX, SAVED_BASE);
+        _ => {}
     }
 }
 

@@ -51,7 +51,9 @@ pub fn transcend(state: &mut [u8; AREA_BYTES], opcode: u8) {
     let [control, status] = [0, 2].map(|at| u16::from_le_bytes([state[at], state[at + 1]]));
     let top = |status: u16| u32::from(status >> TOP_AT & 7);
     let tags = state[4].rotate_right(top(status));
-    let mut unit = Unit { control, status: status & !(C1 | OUT_OF_RANGE), tags, stack: [0; 8] };
+    let takes_angle = matches!(opcode, FPTAN | FSINCOS | FSIN | FCOS);
+    let defined = if takes_angle { C1 | OUT_OF_RANGE } else { C1 };
+    let mut unit = Unit { control, status: status & !defined, tags, stack: [0; 8] };
     unit.stack.as_mut_bytes().copy_from_slice(&state[X87_REGISTERS]);
     unit.execute(opcode);
     if unit.status & !control & EXCEPTIONS != 0 {

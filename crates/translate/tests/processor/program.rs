@@ -272,6 +272,7 @@ impl Builder<'_> {
             {
                 continue;
             }
+            self.clear_undefined_condition_codes(&instruction);
             if instruction.is_ip_rel_memory_operand() {
                 let address = DATA.start + 64 * self.random.u64(..8);
                 self.at_address(&bytes[..at], address, &bytes[at + 4..]);
@@ -293,6 +294,17 @@ impl Builder<'_> {
             self.code.extend([0xb1, count]); // mov cl, count
         }
         Some(count % width_of(instruction).max(32))
+    }
+
+    /// Comes before an x87 instruction at which a processor may keep or clear a code, so that both are the same.
+    fn clear_undefined_condition_codes(&mut self, instruction: &Instruction) {
+        let name = format!("{:?}", instruction.mnemonic());
+        if ["Ffree", "Fcomi", "Fucomi", "Fcmov"].iter().any(|family| name.starts_with(family)) {
+            self.code.extend([0xd9, 0xf6, 0xd9, 0xf7]); // fdecstp; fincstp
+        } else if name.starts_with("Fprem") {
+            self.code.extend([0xdd, 0xc7, 0xdd, 0xc6]); // ffree st7; ffree st6
+            self.code.extend([0xd9, 0xee, 0xd9, 0xe8, 0xde, 0xd9]); // fldz; fld1; fcompp
+        }
     }
 
     /// The processor sets those in its own way. All the others must stay as it sets them.

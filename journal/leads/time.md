@@ -25,6 +25,6 @@ These are suspicions that independent tests of `f1768f9` left unsettled.
 | `--follow` shows no output from before a snapshot | not tried. The stored output is whole |
 | MPICH, OpenBLAS, and `--disturb` under a tight budget are slow, and system time doesn't count towards `cpu_budget` | not tried. They only cost time |
 | Under `execution: native`, a loop of many calls sees its event late | open: [native-loop-is-late](../bugs/native-loop-is-late.md) |
-| Profiling timers don't fire while a native process computes | open, by default too: [cpu-timers-are-silent](../bugs/cpu-timers-are-silent.md) |
+| Profiling timers don't fire while a native process computes | fixed now: [cpu-timers-are-silent](../bugs/cpu-timers-are-silent.md) |
 | The mutator of calls is stopped by `LentPageChanged` | as documented: [the fuzzer was wrong](../bugs/fuzzer-fails-at-named-stop.md) |
 | A share of the mutator of calls sometimes runs for many minutes (`memory_random`, with `MUTATE_CALLS: 1409976887 9901`) | seen twice in four runs, and not followed to its end. The guest was running from the code cache, or being translated, with no call. It looks like the known issue slow-spinner-no-result |

@@ -1,9 +1,10 @@
-//! By default a host is counted once one of its processes has a timer or a limit on CPU time.
+//! A host is counted once one of its processes has a timer or a limit on CPU time.
 
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs};
 use tidelock_tests::{Bench, alone, edited, execute};
 
 const COUNTED: &str = "set a timer or a limit on CPU time";
+const NATIVE: (&str, &str) = ("cpu_speed", "execution: native, cpu_speed");
 
 /// The processor is so slow that the job takes over two counted seconds.
 fn slowly(program: &str, arguments: &str) -> String {
@@ -21,10 +22,14 @@ fn each_kind_fires_and_the_run_replays() {
         ("limit", 24),
         ("sleep", 0),
     ] {
-        bench.run(&slowly("./cpu_timer", &format!("{way} 1")), way, "").expect(0).says(COUNTED);
-        assert_eq!(bench.output(way, "host", "stdout"), format!("signal {signal}\n"));
-        for options in ["--disturb --no-fast-path --pack", "--host host"] {
-            bench.tidelock(&format!("replay {way} {options}")).expect(0).says("identical");
+        let auto = slowly("./cpu_timer", &format!("{way} 1"));
+        let native = edited(&auto, &[NATIVE]);
+        for (name, scenario) in [(way.into(), auto), (format!("native-{way}"), native)] {
+            bench.run(&scenario, &name, "").expect(0).says(COUNTED);
+            assert_eq!(bench.output(&name, "host", "stdout"), format!("signal {signal}\n"));
+            for options in ["--disturb --no-fast-path --pack", "--host host"] {
+                bench.tidelock(&format!("replay {name} {options}")).expect(0).says("identical");
+            }
         }
     }
     bench.tidelock("trace syscalls prof").expect(0).says("limits CPU time, so its host is counted");
@@ -60,11 +65,13 @@ fn a_far_timer_fires_too() {
 fn a_containers_limit_kills_its_program_and_those_that_it_starts() {
     let bench = Bench::with_program("cpu_timer");
     let limited = ("}]", ", container: { ulimits: { cpu: [1, 1] } } }]");
-    for (name, program, arguments) in [
-        ("own", "./cpu_timer", "none 0"),
-        ("child", "sh", "-c '/scenario/cpu_timer none 0; exit $?'"),
+    let script = "-c '/scenario/cpu_timer none 0; exit $?'";
+    for (name, scenario) in [
+        ("own", slowly("./cpu_timer", "none 0")),
+        ("child", slowly("sh", script)),
+        ("native", edited(&slowly("sh", script), &[NATIVE])),
     ] {
-        let scenario = edited(&slowly(program, arguments), &[limited]);
+        let scenario = edited(&scenario, &[limited]);
         bench.run(&scenario, name, "").expect(1).says(COUNTED);
         assert_eq!(bench.output(name, "host", "stdout"), "");
         bench.tidelock(&format!("replay {name} --disturb --pack")).says("identical");
@@ -72,18 +79,24 @@ fn a_containers_limit_kills_its_program_and_those_that_it_starts() {
 }
 
 #[test]
-fn other_timers_and_native_hosts_count_nothing() {
+fn other_timers_count_nothing() {
     let bench = Bench::with_program("cpu_timer");
-    let native =
-        edited(&slowly("./cpu_timer", "prof 1"), &[("cpu_speed", "execution: native, cpu_speed")]);
-    let others = ["real 1", "prof 0", "limit -1"].map(|way| slowly("./cpu_timer", way));
-    for (index, scenario) in others.iter().chain([&native]).enumerate() {
+    for (index, way) in ["real 1", "prof 0", "limit -1"].into_iter().enumerate() {
         let name = format!("run{index}");
-        let said = bench.run(scenario, &name, "").expect(0).stderr;
+        let said = bench.run(&slowly("./cpu_timer", way), &name, "").expect(0).stderr;
         assert!(!said.contains("is counted from"), "{said}");
-        assert_eq!(said.contains("computing never sets off"), *scenario == native, "{said}");
         assert_eq!(bench.output(&name, "host", "stdout"), "done\n");
     }
+}
+
+#[test]
+fn a_native_neighbour_without_a_timer_stays_native() {
+    let bench = Bench::with_program("cpu_timer");
+    let neighbour = "}, { path: ./cpu_timer, args: none 0, start_time: 599s }]";
+    let scenario = edited(&slowly("./cpu_timer", "prof 1"), &[("}]", neighbour)]);
+    bench.run(&edited(&scenario, &[NATIVE]), "native", "").expect(0).says(COUNTED);
+    // Counted, the neighbour's work outlasts the run.
+    bench.run(&scenario, "auto", "").expect(1).says(COUNTED);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use tidelock_protocol::counted::{
     Execution, MAX_WORK_A_NANOSECOND, Metering, Onset, WORK_PERIOD, WorkQuestion, start_of_period,
 };
 use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::world::{ProcessPlan, World};
+use tidelock_protocol::world::World;
 
 use super::Next;
 use super::doubling::Doubling;
@@ -59,7 +59,8 @@ pub struct Meter {
     /// The ticks have bounded all work before this period, in which the host was restored. Else no snapshot is saved.
     trusted_until: Instant,
     pub(super) exposure: Exposure,
-    has_warned_of_cpu_timer: bool,
+    /// The origins that are planned as `native`, and have a process with a timer on CPU time. They have become `auto`.
+    timed_origins: BTreeSet<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,7 +82,7 @@ impl Meter {
             calibrating: None,
             trusted_until: Instant::ZERO,
             exposure: Exposure::default(),
-            has_warned_of_cpu_timer: false,
+            timed_origins: BTreeSet::new(),
         }
     }
 
@@ -160,18 +161,17 @@ impl Kernel {
         self.host
     }
 
-    /// The plan of the current process, or of its ancestor.
-    pub(super) fn planned(&self) -> &ProcessPlan {
-        self.plan_of(self.pid())
-    }
-
-    pub(super) fn plan_of(&self, pid: Pid) -> &ProcessPlan {
-        let process = self.tasks.process(pid).expect("a process with a thread is live");
-        &self.plan.processes[process.origin as usize]
+    /// What the scenario says for `pid` or for its ancestor, unless a timer on CPU time has overruled that.
+    pub(super) fn setting_of(&self, pid: Pid) -> Execution {
+        let origin = self.tasks.process(pid).expect("a process with a thread is live").origin;
+        match self.plan.processes[origin as usize].execution {
+            Execution::Native if self.meter.timed_origins.contains(&origin) => Execution::Auto,
+            execution => execution,
+        }
     }
 
     pub(super) fn execution(&self) -> Execution {
-        match self.planned().execution {
+        match self.setting_of(self.pid()) {
             Execution::Auto if self.meter.phase == Phase::Counted => Execution::Counted,
             execution => execution,
         }
@@ -387,22 +387,17 @@ impl Kernel {
         self.count_from_here(work, &String::from_iter(frames.split_inclusive('\n').take(FRAMES)));
     }
 
-    /// The running thread has set a timer on the CPU time of `pid`, which native work never takes.
+    /// The running thread has set a timer on the CPU time of `pid`, which native work never takes. So even
+    /// `execution: native` gives way.
     pub(super) fn count_for_cpu_timer(&mut self, pid: Pid) {
         let Some(process) = self.tasks.process(pid).filter(|process| process.is_alive()) else {
             return;
         };
-        match self.plan_of(pid).execution {
-            Execution::Auto if self.meter.phase != Phase::Counted => self.count_from_here(0, ""),
-            Execution::Native if !self.meter.has_warned_of_cpu_timer => {
-                self.meter.has_warned_of_cpu_timer = true;
-                self.platform.warn(&format!(
-                    "{} has a timer or a limit on CPU time, which computing never sets off \
-                     under `execution: native`",
-                    process.program
-                ));
-            }
-            _ => {}
+        if self.setting_of(pid) == Execution::Native {
+            self.meter.timed_origins.insert(process.origin);
+        }
+        if self.setting_of(pid) == Execution::Auto && self.meter.phase != Phase::Counted {
+            self.count_from_here(0, "");
         }
     }
 

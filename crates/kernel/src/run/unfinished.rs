@@ -64,7 +64,7 @@ impl Kernel {
         }
         let budget = self.plan.cpu_budget.max(MIN_BUDGET);
         let is_endless =
-            self.context().pace.computed > budget && self.planned().execution == Execution::Auto;
+            self.context().pace.computed > budget && self.setting_of(self.pid()) == Execution::Auto;
         if is_endless {
             let detail = "a thread has computed for all of `cpu_budget`, and has neither slept nor moved new data; \
                           raise that, or give its host `execution: counted`";
@@ -109,7 +109,7 @@ impl Kernel {
             context.pace.computed >= LONG_COMPUTATION
                 && !context.has_recurred_within(LONG_COMPUTATION)
                 && !context.is_suspended()
-                && self.plan_of(context.pid()).execution == Execution::Auto
+                && self.setting_of(context.pid()) == Execution::Auto
         })?;
         Some((context.pid(), tid))
     }

@@ -393,7 +393,7 @@ with_settings! {
         // With `counted` every loop ends, and threads race anywhere: a racy `counter++` in C showed
         // in 13 of 20 seeds. Off because it took 1.2 to 1.9 times the CPU. Turn it on for data
         // races, overload, or a loop that makes no call. See journal/counted-execution.md.
-        /// How the host's processes are run. `native` by default.
+        /// How the host's processes are run. `auto` by default.
         execution: Execution,
         /// The instructions a second of each CPU, for counted processes. A value, or a range. 8 GHz by default.
         cpu_speed: Spread<Frequency>,
@@ -564,7 +564,8 @@ pub struct Process {
 pub enum Execution {
     /// The default: native, until the host computes for so long that it must be counted.
     Auto,
-    /// Directly on the processor. Computation takes no virtual time, and threads switch only at calls.
+    /// Directly on the processor. Computation takes no virtual time, and threads switch only at calls, until a
+    /// process sets a timer or a limit on CPU time.
     Native,
     /// From translations that count their work, which takes virtual time and can be preempted anywhere.
     Counted,

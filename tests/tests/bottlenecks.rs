@@ -91,6 +91,30 @@ fn an_edge_keeps_its_latency_and_faults_add_to_it_or_cut_it() {
     assert_eq!(round_trips(&bench), [(1, 40), (2, 60), (5, 40)]);
 }
 
+/// The flood takes 3 s to leave, and the partition becomes known after one.
+#[test]
+fn a_partition_holds_for_what_was_queued_for_an_edge_before_it_was_known() {
+    let flood = "for i in {1..40}; do printf %1000s > /dev/udp/b/9; done & sleep 1; echo up; wait";
+    let network = edited(&ROW[..ROW.find("\nhosts:").unwrap()], &[("20s", "9s, faults_after: a")]);
+    let bench = run(&format!(
+        "{network}
+hosts:
+  a: {{ network_node_id: 0, bandwidth: 100Kbit, processes: [{{ path: bash, args: [-c, '{flood}'], ready: {{ prints: up }} }}] }}
+  b: {{ network_node_id: 2 }}
+faults: [{{ do: partition, at: 0, hosts: a, peers: b }}]"
+    ));
+    let lines = |command| {
+        let printed = bench.tidelock(command).expect(0).stdout;
+        Vec::from_iter(printed.lines().map(|line| line.parse::<serde_json::Value>().unwrap()))
+    };
+    let begins = lines("trace faults run --json")[0]["time_ns"].as_u64();
+    let mut late = lines("trace packets run --json");
+    late.retain(|packet| packet["src"] == "a" && packet["up_end_ns"].as_u64() >= begins);
+    assert!(late.len() > 9, "{begins:?}");
+    assert!(late.iter().all(|packet| packet["down_end_ns"].is_null()), "{late:?}");
+    bench.tidelock("replay run --workers 1 --strict-lockstep").expect(0);
+}
+
 #[test]
 fn a_nat_works_with_edges_on_both_of_its_sides() {
     let behind = edited(

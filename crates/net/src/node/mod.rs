@@ -485,7 +485,7 @@ impl<'a> Node<'a> {
             }));
         }
         if let Ok(delay) = delay {
-            self.recalls.note(now, Leaving { left_at: up.end, destination, sequence, path });
+            self.recalls.note(now, Leaving { left_at: up.end, destination, peer, sequence, path });
             let envelope =
                 Envelope { arrival: up.end + delay, sequence, source: self.host, destination };
             if peer == destination {

@@ -23,6 +23,8 @@ pub(super) struct Recalls {
 pub(super) struct Leaving {
     pub left_at: Instant,
     pub destination: HostId,
+    /// The host that the packet is meant for, which is not `destination` if that is an edge.
+    pub peer: HostId,
     pub sequence: u64,
     pub path: Path,
 }
@@ -82,9 +84,11 @@ impl Node<'_> {
     pub fn begin_faults(&mut self, origin: Instant) -> Vec<Recall> {
         self.world = self.world.with_faults_from(origin);
         self.recalls.recall(|packet| {
-            let path = self.world.path(self.host, packet.destination, packet.left_at);
+            let [path, whole_way] = [packet.destination, packet.peer]
+                .map(|end| self.world.path(self.host, end, packet.left_at));
             let mut is_lost = || remaining(packet.path.loss, path.loss).happens(&mut self.fate);
-            path.cut.then_some(Dropped::Partition).or_else(|| is_lost().then_some(Dropped::Loss))
+            let is_cut = path.cut || whole_way.cut;
+            is_cut.then_some(Dropped::Partition).or_else(|| is_lost().then_some(Dropped::Loss))
         })
     }
 }

@@ -20,6 +20,12 @@ static void compute(long turns) {
     __asm__ volatile("1: .rept 126; nop; .endr; dec %0; jnz 1b" : "+r"(turns));
 }
 
+// Each turn is 128 units too, and takes about as long as if it missed the cache a few times.
+static void compute_slowly(long turns) {
+    double value = 3;
+    __asm__ volatile("1: .rept 126; divsd %2, %1; .endr; dec %0; jnz 1b" : "+r"(turns), "+x"(value) : "x"(1.0000000000001));
+}
+
 static void *yield_for_ever(void *step) {
     for (;; sched_yield()) rounds += (long)step;
 }
@@ -132,6 +138,7 @@ static void take_step(char letter, long count) {
     case 'L': start(contend, 0); break;
     case 'M': reserve(count, MAP_PRIVATE); break;
     case 'N': hand_over_unseen(count); break;
+    case 'K': compute_slowly(count); break;
     case 'P': work_in_parts(count, 0); break;
     case 'S': reserve(count, MAP_SHARED); break;
     case 'V': hand_over_in_vectors(count); break;

@@ -85,6 +85,14 @@ fn a_loop_with_a_far_branch_is_counted() {
     }
 }
 
+/// It takes over a real minute to reach the limit, which is more than a host may spend on such a budget in any other way.
+#[test]
+fn a_slow_loop_is_counted_however_small_the_budget_is() {
+    let slow = job(&format!("K{}", LIMIT_TURNS * 101 / 100));
+    let run = edited(&scenario(&slow), &[("cpu_budget: 20s", "cpu_budget: 10s")]);
+    Bench::with_program("scripted_job").run(&run, "run", "").expect(0).says(COUNTED);
+}
+
 /// Else any amount of work could hide between ticks that all land in calls.
 #[test]
 fn a_process_is_metered_though_all_its_ticks_land_in_its_calls() {

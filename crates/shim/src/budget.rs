@@ -2,6 +2,7 @@
 //! calls it makes. Real time decides only whether there is a result, and never what it is.
 
 use tidelock_kernel::Stall;
+use tidelock_protocol::counted::{WORK_PERIOD, start_of_period};
 use tidelock_protocol::{Instant, Span};
 
 /// A host that is this many times slower than real time is stalled, unless it moves new data.
@@ -22,6 +23,9 @@ pub struct Debts {
     /// New data cancel the first, and not the second.
     stalled: Span,
     working: Span,
+    /// The part of `working` that the present stretch has spent metered. That is excused while the stretch lasts, since it
+    /// leads to counting, however slow its work is.
+    excused: Span,
     has_warned: bool,
 }
 
@@ -33,8 +37,8 @@ pub enum Judgement {
 impl Debts {
     /// Adds a `tick` of CPU time, at which the host has these achievements.
     pub fn charge(&mut self, tick: Span, (now, fresh_work): (Instant, u64)) {
-        let passed =
-            now.as_nanos().saturating_sub(core::mem::replace(&mut self.now, now).as_nanos());
+        let before = core::mem::replace(&mut self.now, now);
+        let passed = now.as_nanos().saturating_sub(before.as_nanos());
         let owed = |debt: Span, slowdown| {
             Span::from_nanos(
                 (debt + tick).as_nanos().saturating_sub(passed.saturating_mul(slowdown)),
@@ -44,10 +48,13 @@ impl Debts {
         self.stalled = if has_worked { Span::ZERO } else { owed(self.stalled, STALLED_SLOWDOWN) };
         self.working = owed(self.working, WORKING_SLOWDOWN);
         self.has_warned &= self.stalled.max(self.working) > Span::ZERO;
+        let is_same_stretch = !has_worked && before >= start_of_period(now, WORK_PERIOD);
+        self.excused = if is_same_stretch { self.excused.min(self.working) } else { Span::ZERO };
     }
 
-    pub fn forgive_stall(&mut self) {
-        self.stalled = Span::ZERO;
+    /// The `tick` that was just charged has been spent on metered work.
+    pub fn excuse(&mut self, tick: Span) {
+        (self.stalled, self.excused) = (Span::ZERO, (self.excused + tick).min(self.working));
     }
 
     /// `silence` is the CPU time since the host's last call.
@@ -59,12 +66,12 @@ impl Debts {
             }
             cpu_time => Stall { cpu_time, is_silent: false },
         };
-        let debt = self.stalled.max(self.working / WORKING_BUDGETS);
+        let debt_less = |excused| self.stalled.max((self.working - excused) / WORKING_BUDGETS);
         if silence > budget {
             Some(Judgement::GiveUp(silent))
-        } else if debt > budget.max(MIN_BUDGET_WITH_CALLS) {
+        } else if debt_less(self.excused) > budget.max(MIN_BUDGET_WITH_CALLS) {
             Some(Judgement::GiveUp(stall))
-        } else if debt > MAX_PATIENCE.min(budget / 4)
+        } else if debt_less(Span::ZERO) > MAX_PATIENCE.min(budget / 4)
             && !core::mem::replace(&mut self.has_warned, true)
         {
             Some(Judgement::Warn(stall))

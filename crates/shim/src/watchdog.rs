@@ -230,7 +230,7 @@ fn charge(ticks: u32, silence: Span, nears_limit: bool) -> Option<Stall> {
     // A metered stretch comes to an end, however slow the machine is. Time spent in calls brings that no nearer.
     let silence = if nears_limit { Span::ZERO } else { silence };
     if nears_limit {
-        debts.forgive_stall();
+        debts.excuse(TICK * u64::from(ticks));
     }
     let judgement = debts.judge(silence, doorbell::control_block().setup.cpu_budget);
     host().debts.set(debts);

@@ -99,6 +99,19 @@ fn cpu_timers_and_limits_follow_the_count() {
     assert!((995..=1004).any(|time| said == format!("{time} ms, {time} ms of CPU\n")), "{said}");
 }
 
+/// One thread works for a second out of two, as a server that sheds load must be able to see.
+#[test]
+fn proc_shows_how_busy_the_processors_have_been() {
+    let (bench, look) = (Bench::default(), "head -1 /proc/stat");
+    let work = "timeout 1 sh -c 'while :; do i=$((i + 1)); done'";
+    bench.write("script", format!("{look}; {work}; sleep 1; {look}"));
+    let said = output(&bench, &scenario("sh", "/scenario/script", "cpus: 2, cpu_speed: 200 MHz,"));
+    let ticks = Vec::from_iter(said.split_whitespace().filter_map(|word| word.parse::<u64>().ok()));
+    let (before, after) = ticks.split_at(ticks.len() / 2);
+    let [user, idle] = [0, 3].map(|column| after[column] - before[column]);
+    assert!((95..=110).contains(&user) && (295..=310).contains(&idle), "{said}");
+}
+
 #[test]
 fn a_process_cpu_timer_keeps_up_with_several_processors() {
     let scenario = scenario("./worker", "profiled-threads", "cpus: 4,");

@@ -1,4 +1,4 @@
-//! The top of `/proc`: the host as a whole. Its processors seem idle.
+//! The top of `/proc`: the host as a whole.
 
 use tidelock_protocol::layout::PAGE_BYTES;
 
@@ -162,8 +162,18 @@ fn uptime_ticks(kernel: &Kernel) -> u64 {
     time::ticks(kernel.clock(Clock::Monotonic))
 }
 
+/// Returns how long each processor has been busy, and idle. They share the host's CPU time evenly.
+fn processor_ticks(kernel: &mut Kernel) -> (u64, u64) {
+    let busy = time::ticks(usage::of_host(kernel).time / u64::from(kernel.plan.cpus));
+    // Work is charged in lumps, and no counter may go back for that.
+    let idle = uptime_ticks(kernel).saturating_sub(busy).max(kernel.tasks.usage().idle_ticks);
+    kernel.tasks.usage().idle_ticks = idle;
+    (busy, idle)
+}
+
 fn uptime(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let (up, idle) = (uptime_ticks(kernel), uptime_ticks(kernel) * u64::from(kernel.plan.cpus));
+    let (up, idle) =
+        (uptime_ticks(kernel), processor_ticks(kernel).1 * u64::from(kernel.plan.cpus));
     line(format_args!("{}.{:02} {}.{:02}", up / 100, up % 100, idle / 100, idle % 100))
 }
 
@@ -173,14 +183,15 @@ fn load(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 }
 
 fn activity(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let (cpus, idle) = (u64::from(kernel.plan.cpus), uptime_ticks(kernel));
+    let (cpus, (busy, idle)) = (u64::from(kernel.plan.cpus), processor_ticks(kernel));
     let each: String =
-        (0..cpus).map(|cpu| format!("cpu{cpu} 0 0 0 {idle} 0 0 0 0 0 0\n")).collect();
+        (0..cpus).map(|cpu| format!("cpu{cpu} {busy} 0 0 {idle} 0 0 0 0 0 0\n")).collect();
     let switches = usage::of_host(kernel).counters.switches();
     let booted = (kernel.realtime() - kernel.clock(Clock::Monotonic)).as_secs();
     line(format_args!(
-        "cpu  0 0 0 {} 0 0 0 0 0 0\n{each}intr 0\nctxt {switches}\nbtime {booted}\nprocesses {}\n\
+        "cpu  {} 0 0 {} 0 0 0 0 0 0\n{each}intr 0\nctxt {switches}\nbtime {booted}\nprocesses {}\n\
          procs_running 1\nprocs_blocked 0\nsoftirq 0 0 0 0 0 0 0 0 0 0 0",
+        busy * cpus,
         idle * cpus,
         kernel.tasks.threads().len(),
     ))

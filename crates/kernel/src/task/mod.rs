@@ -58,6 +58,8 @@ pub struct GroupUsage {
     pub ended_threads: Usage,
     pub peak_threads: usize,
     pub peak_bytes: u64,
+    /// The most idle time that `/proc` has shown for a processor.
+    pub idle_ticks: u64,
 }
 
 /// What `uname` reports, of that which can be changed.

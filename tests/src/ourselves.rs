@@ -224,6 +224,8 @@ fn scenario(seed: u64, random: &mut Rng) -> Value {
     faults.extend(aimed_faults(&mut Rng::with_seed(!seed), length_us));
     let is_counted = random.u8(..4) == 0 || faults.iter().any(|fault| fault["do"] == "throttle");
     let forking = if seed.is_multiple_of(3) { "no-fork" } else { "" };
+    // In the other seeds, a timer on CPU time soon has a native host counted.
+    let stays_native = !is_counted && !seed.is_multiple_of(7);
     json!({
         "general": { "stop_time": format!("{length_us}us"), "seed": seed, "cpu_budget": "20s", "first_address": "11.0.0.1" },
         "hosts": { "host": {
@@ -235,6 +237,7 @@ fn scenario(seed: u64, random: &mut Rng) -> Value {
             "processes": [{
                 "path": "./random_threads",
                 "args": format!("{hosts} {has_avx512} {} {} {forking}", u8::from(is_counted), random.u8(1..=3)),
+                "environment": if stays_native { json!({ "STAY_NATIVE": "1" }) } else { json!({}) },
                 "start_time": "0..100us",
                 "expected_final_state": "running",
             }],

@@ -45,7 +45,9 @@ static void poll_with_calls(void) {
 static void set_a_timer(void) {
     static const int kinds[] = {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF};
     struct itimerval setting = {{0, draw(2) * (200 + draw(800))}, {0, 1 + draw(500)}}, old;
-    setitimer(ANY(kinds), &setting, &old);
+    // The other two would have a native host counted.
+    int kind = ANY(kinds);
+    setitimer(getenv("STAY_NATIVE") ? ITIMER_REAL : kind, &setting, &old);
     see_bytes(&old, sizeof old);
 }
 

@@ -56,3 +56,68 @@ fn cover_by(other: &History, failure: &String, policy: &Policy) -> Option<Cover>
     }
     (other.need(policy) == Some(Need::Rerun) && !other.is_waiting()).then_some(Cover::Promised)
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tidelock_inputs::Hash;
+    use tidelock_trace::Digest;
+
+    use super::Cover::{Lacking, Made, Promised};
+    use super::*;
+    use crate::attempt::{Entry, RunResult};
+    use crate::history::Keeping;
+
+    const DIGEST: Digest = Digest([1; 32]);
+
+    fn add(survey: &mut Survey, seed: u64, event: Event) {
+        survey.update(seed.into(), |history| history.add(Entry::now(event)));
+    }
+
+    /// Each letter of `failures` is a signature.
+    fn ran(failures: &str, is_rerun: bool) -> Event {
+        let result = json!({
+            "digest": DIGEST, "outcome": "failed", "failures": Vec::from_iter(failures.chars()),
+            "is_rerun": is_rerun, "wants_rerun": !is_rerun,
+            "worker": "", "started_ms": 0, "finished_ms": 0, "run_ms": 0,
+        });
+        Event::Ran(RunResult { keeps_trace: !is_rerun, ..serde_json::from_value(result).unwrap() })
+    }
+
+    /// Seeds 1 to 4 each ask for a rerun.
+    fn survey() -> Survey {
+        let (mut survey, blob) = (Survey::default(), Hash::of(b""));
+        for (seed, failures) in (1..).zip(["a", "a", "ab", "b"]) {
+            add(&mut survey, seed, ran(failures, false));
+            survey.add_trace(seed.into(), blob, DIGEST, 1);
+        }
+        survey.set_keeping(blob, Keeping::Kept, |_| {});
+        survey
+    }
+
+    fn covers(survey: &Survey, policy: Policy, first_ordered: u64) -> [Cover; 4] {
+        [1, 2, 3, 4].map(|seed| {
+            survey.cover_of(&survey.history(&seed.into()), &policy, |run| run.seed >= first_ordered)
+        })
+    }
+
+    #[test]
+    fn a_wish_lapses_only_when_each_of_its_failures_has_had_a_rerun() {
+        let (mut survey, policy) = (survey(), Policy::default());
+        assert_eq!(covers(&survey, policy, 1), [Lacking, Promised, Lacking, Promised]);
+        add(&mut survey, 1, ran("a", true));
+        assert_eq!(covers(&survey, policy, 1), [Lacking, Made, Lacking, Promised]);
+        assert_eq!(covers(&survey, policy, 2), [Lacking, Lacking, Lacking, Promised]);
+        assert_eq!(covers(&survey, Policy { rerun_percent: 100.0, ..policy }, 1), [Lacking; 4]);
+    }
+
+    #[test]
+    fn a_run_that_is_given_up_or_may_be_overruled_covers_nothing() {
+        for event in [Event::SetAside("no room".into()), Event::Unvouched] {
+            let mut survey = survey();
+            assert_eq!(covers(&survey, Policy::default(), 1)[1], Promised);
+            add(&mut survey, 1, event);
+            assert_eq!(covers(&survey, Policy::default(), 1)[1], Lacking);
+        }
+    }
+}

@@ -12,6 +12,8 @@
 | it counts for its writer's own end | a shell writes its own errors |
 | it counts while descriptor 2 still leads there | `exec 2> /dev/null` would pass, though the script chose that as it does for one command |
 
+The first version asked about a correct etcd in `etcd 2> /dev/null || exit 1`. So the text of a [server](../ends-by-facts.md) that was started so counts for its whole service. That of `touch` doesn't.
+
 A standard error that leads to a file still counts, whoever opened it, since nginx and MariaDB put their logs there.
 
 **Test.** `unlisted::an_error_that_a_script_discards_excuses_no_end`.

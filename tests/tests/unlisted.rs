@@ -271,6 +271,7 @@ fn a_parent_may_take_its_time_once_its_child_has_announced_the_end_and_named_the
 #[test]
 fn an_error_that_a_script_discards_excuses_no_end() {
     let asks = &format!("db: exited with 1{UNDECIDED}");
+    let server = "perl -e 'socket S, 2, 1, 0; listen S, 1; open F, q(>f) or die $!; sleep'";
     check_signatures(
         "",
         "",
@@ -287,6 +288,8 @@ fn an_error_that_a_script_discards_excuses_no_end() {
             ),
             ("echo x 2> /dev/null > f || { echo no space left; exit 1; }; sleep 99", ""),
             ("exec perl -e 'open F, q(>f) or die $!; sleep' 2> /dev/null", ""),
+            (&format!("{server} 2> /dev/null || exit 1"), ""),
+            (&format!("{} 2> /dev/null || exit 1", server.replace("listen S, 1;", "")), asks),
             ("exec bash -c 'echo x > f && sleep 99; exit 1' 2> /dev/null", ""),
         ],
     );

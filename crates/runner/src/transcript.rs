@@ -1,7 +1,8 @@
 //! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
 //!
 //! Only output and listed logs are what they said. Text in an *unlisted* file may be data, and is kept apart.
-//! So is what went to `/dev/null`, except for the end of a process that was given no other standard error.
+//! So is what went to `/dev/null`, except for the end of a process that was given no other standard error, and
+//! for the wrappers of a server that was given none.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -84,6 +85,8 @@ struct Process {
     planned: Option<u32>,
     parent: u32,
     has_ended: bool,
+    /// It has ended as a server that was started with its standard error discarded.
+    was_mute_server: bool,
 }
 
 /// The latest writes to one of a service's streams, each with its time and its writer.
@@ -238,7 +241,7 @@ impl Reader {
                 let planned = planned.or_else(|| elder?.planned);
                 let program = excerpt(program.rsplit('/').next().unwrap_or(program));
                 self.processes
-                    .insert(process, Process { program, planned, parent, has_ended: false });
+                    .insert(process, Process { program, planned, parent, ..Process::default() });
             }
             Event::Output {
                 writer,
@@ -274,6 +277,10 @@ impl Reader {
             Event::Supervised { process, action: Action::Executes, .. } => {
                 self.processes.entry(process).or_default().planned =
                     Some(Command::place_of(process));
+            }
+            Event::Ending { process, circumstances, .. } if self.is_mute => {
+                self.processes.entry(process).or_default().was_mute_server =
+                    circumstances.is_server();
             }
             Event::NeverWoken { process } => self.never_woken.extend([process]),
             Event::ProcessEnded { status: Status::Running, .. } => {}
@@ -387,8 +394,9 @@ impl Reader {
         lines.retain(|(.., text)| !text.contains(&0));
         let (mut words, mut filed) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (at, (writer, outlet), text) in lines {
+            let is_heard = || is_mute || self.process(writer).was_mute_server;
             let place = match outlet {
-                Outlet::Unlisted(file) if is_mute && **file == *DISCARDED => &mut words,
+                Outlet::Unlisted(file) if **file == *DISCARDED && is_heard() => &mut words,
                 Outlet::Unlisted(file) => filed.entry(file.clone()).or_default(),
                 _ => &mut words,
             };

@@ -21,6 +21,7 @@ pub struct Deletion {
     /// Unix time by a keeper's clock.
     pub at_ms: u64,
     /// The [uses](Fact::use_of_store) that the store had had. A ledger that has gone back may have got others since.
+    /// While a keeper's journal is skipped, a number for each skipping is among them.
     pub uses: Vec<u64>,
 }
 

@@ -40,7 +40,7 @@ pub fn wall_clock_ms() -> u64 {
 }
 
 impl OwnLedger {
-    fn as_ledger(&self) -> Arc<dyn Ledger> {
+    pub(super) fn as_ledger(&self) -> Arc<dyn Ledger> {
         Arc::new(self.clone())
     }
 
@@ -69,9 +69,10 @@ impl OwnLedger {
     /// Deletes each of the `stores` that has not changed since its snapshot.
     pub async fn delete(&self, stores: Vec<Snapshot>, by: Option<&str>) -> Result<()> {
         let (at_ms, mut conditionals) = (self.fleet_clock_ms().await?, Vec::new());
+        let skippings = self.skippings_to_list().await?;
         for Snapshot { sweep, name, uses, ends, .. } in stores {
             let Some(name) = name else { continue };
-            let uses = uses.into_iter().take(Deletion::MAX_USES).collect();
+            let uses = uses.union(&skippings).copied().take(Deletion::MAX_USES).collect();
             let deletion = Deletion { name, by: by.map(String::from), at_ms, uses };
             conditionals
                 .push(Conditional::new(&Fact::of_sweep(sweep, Body::StoreDeleted(deletion)), ends));

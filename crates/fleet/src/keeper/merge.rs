@@ -1,7 +1,6 @@
 //! Making one keeper's journal the union of itself and another's.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use tidelock_ledger::{Body, Fact, Result, SkippedJournal};
@@ -46,9 +45,7 @@ impl<'a> Merge<'a> {
     pub async fn pull(&mut self) -> Result<()> {
         loop {
             let page = self.peers.ask(self.other, &ReadJournal(self.resume.clone())).await?;
-            if self.own_skippings(&page.facts).is_empty() && !self.facts.is_returning.load(SeqCst) {
-                overruling::judge_page(&page.facts, self.facts, self.peers).await?;
-            }
+            overruling::judge_page(&page.facts, self.facts, self.peers).await?;
             if self.add(page).await? {
                 return Ok(());
             }
@@ -90,7 +87,6 @@ impl<'a> Merge<'a> {
     /// Returns whether the page was the last.
     async fn add(&mut self, page: JournalPage) -> Result<bool> {
         let skippings = self.own_skippings(&page.facts);
-        self.facts.is_returning.fetch_or(!skippings.is_empty(), SeqCst);
         let ended = skippings.into_iter().filter(|note| self.is_original && ends_by_return(note));
         let notes = ended.map(|note| Fact::of_fleet(Body::JournalMerged(note)).encode().into());
         let groups = vec![page.facts, notes.collect()];

@@ -52,8 +52,6 @@ pub struct Facts {
     readers: Semaphore,
     failure: watch::Sender<Option<String>>,
     has_served: AtomicBool,
-    /// Whether it has learnt that it was skipped, and has not served since.
-    pub is_returning: AtomicBool,
     /// The latest positions that clients have named, and those before.
     told: std::sync::Mutex<[HashSet<Position>; 2]>,
 }
@@ -107,7 +105,6 @@ impl Facts {
             readers: Semaphore::new(READS_AT_ONCE),
             failure: watch::Sender::new(None),
             has_served: AtomicBool::new(false),
-            is_returning: AtomicBool::new(false),
             told: Default::default(),
         };
         Ok((facts.into(), is_whole))
@@ -132,7 +129,6 @@ impl Facts {
     /// Notes that a round has shown this journal to have every fact that was confirmed before it.
     pub fn note_serving(&self) {
         self.has_served.store(true, SeqCst);
-        self.is_returning.store(false, SeqCst);
     }
 
     /// The position, if that has happened since the journal was opened, and it is still sound.

@@ -46,7 +46,7 @@ The earlier test had 23.9 an hour. Its machines were others, and a run here took
   We didn't take a profile. The script now gets the list from a file, and the bug is listed as `many-readers-jam-shelves`.
   The audit that stands by has since narrowed it. On three keepers with 1,500 blobs we killed the elected one, and had a new reader ask twice a second, once with each build.
   Before, 14 of 24 readers would have asked the shelves about every blob, the last after 7.5 s. Now the 5 of the first 2 s would, and the new keeper vouches for all blobs from its first answer.
-  **The bug stays open.** A reader still asks about every blob if no keeper answers within 3 s, which an election or a crowd can cause. And a crowd that makes a shelf miss its probe voids what the audit has seen there, which sends it more readers.
+  **The bug stayed open,** and [was mended later](bugs/many-readers-jam-shelves.md). A reader still asked about every blob if no keeper answered within 3 s, which an election or a crowd can cause. And a crowd that makes a shelf miss its probe voids what the audit has seen there, which sends it more readers.
 - **The sweep's last seed came 123 s after all the others,** and 361 s after the last one was begun. That is 2.1 runs' time, where the target is 1.3. The hunt had every other worker by then.
 - Before any worker had finished, `fleet status` took its rate from the submitter's run on eight cores, and said five times too much.
 - The small fleet's list of results was lost with its submitter's files, so its digests are from the workers' logs.

@@ -3,14 +3,17 @@
 //! On a fleet, a run is finished only if a shelf that answers now has shown a copy of it since that shelf's
 //! start. The keepers' audit vouches for most blobs, and the command checks the sizes of the others itself.
 //! A run with no such copy is *unreachable*, until one is shown or it is known to be lost.
+//!
+//! Hundreds of commands may miss the audit at once, as in an election. So each keeps its connections to the shelves,
+//! and goes on asking the audit while it looks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures_util::future::select_ok;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidelock_ledger::{BlobCopy, Body, Fact, Hash};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -83,30 +86,60 @@ impl Sweep {
         auditor: &dyn Auditor,
         feed: &Feed,
     ) -> Option<(Error, Vec<Body>)> {
-        let unvouched = timeout(AUDITOR_PATIENCE, auditor.unvouched_blobs(self.id)).await;
+        let mut answers = self.answers_of(auditor).boxed();
+        let unvouched = timeout(AUDITOR_PATIENCE, answers.next()).await.ok().flatten().flatten();
         let doubted = {
             let holdings = &feed.fold.lock().holdings;
             let all = || holdings.blobs().map(|(blob, _)| blob).collect();
-            let blobs = unvouched.ok().and_then(Result::ok).unwrap_or_else(all).into_iter();
+            let blobs = unvouched.unwrap_or_else(all).into_iter();
             let copies = blobs.map(|blob| Vec::from_iter(holdings.sound_copies(blob).cloned()));
             Vec::from_iter(copies.filter(|copies| !copies.is_empty()))
         };
+        // For each blob that is still in doubt, how many of its copies may yet be shown.
+        let chances = doubted.iter().map(|copies| (copies[0].blob, copies.len()));
+        let chances = Mutex::new(BTreeMap::from_iter(chances));
         let (silent, losses) = (Mutex::default(), Mutex::default());
-        let look = async |copies: Vec<BlobCopy>| {
-            let looks = copies.iter().map(|copy| Box::pin(self.check_size(copy, &silent, &losses)));
-            select_ok(looks).await.err().map(|error| (copies[0].blob, error))
-        };
-        let mut looks = stream::iter(doubted).map(&look).buffered(PARALLEL_LOOKS);
+        let queues = queues_by_shelf(doubted);
+        let width = PARALLEL_LOOKS.div_ceil(queues.len().max(1));
+        let look =
+            async |copy: BlobCopy| (copy.blob, self.check_size(&copy, &silent, &losses).await);
+        let is_in_doubt = |copy: &BlobCopy| ready(lock(&chances).contains_key(&copy.blob));
+        let mut looks = stream::select_all(queues.into_iter().map(|queue| {
+            stream::iter(queue).filter(&is_in_doubt).map(&look).buffer_unordered(width).boxed()
+        }));
         let (mut unreachable, mut cause) = (BTreeSet::new(), None);
-        while let Some(failure) = looks.next().await {
-            if let Some((blob, error)) = failure {
-                unreachable.insert(blob);
-                cause = cause.filter(Error::is_outage).or(Some(error));
+        while !lock(&chances).is_empty() {
+            tokio::select! {
+                Some(answer) = answers.next() => if let Some(unvouched) = answer {
+                    lock(&chances).retain(|blob, _| unvouched.contains(blob));
+                },
+                Some((blob, shown)) = looks.next() => {
+                    let mut chances = lock(&chances);
+                    match (chances.remove(&blob), shown) {
+                        (Some(1), Err(error)) => {
+                            unreachable.insert(blob);
+                            cause = cause.filter(Error::is_outage).or(Some(error));
+                        }
+                        (Some(count), Err(_)) => _ = chances.insert(blob, count - 1),
+                        _ => {}
+                    }
+                }
             }
         }
         feed.fold.lock().set_unreachable(unreachable);
         let cause = lock(&silent).first().map_or(cause?, |shelf| Error::silent_shelf(shelf));
         Some((cause, std::mem::take(&mut *lock(&losses))))
+    }
+
+    /// Asks for the unvouched blobs again and again. An item is `None` if the audit has given no answer.
+    fn answers_of(&self, auditor: &dyn Auditor) -> impl Stream<Item = Option<BTreeSet<Hash>>> {
+        stream::unfold(Duration::ZERO, move |pause| async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            let blobs = auditor.unvouched_blobs(self.id).await.ok();
+            Some((blobs.map(BTreeSet::from_iter), AUDITOR_PATIENCE))
+        })
     }
 
     /// A shelf that is `silent` is not waited for again.
@@ -129,4 +162,16 @@ impl Sweep {
             lock(losses).extend(error.is_damage().then(|| loss_of(copy.id, error)));
         })
     }
+}
+
+/// Each shelf is asked by itself, so that a slow one holds up no other, and no look is dropped because another copy
+/// was shown first: that would close its connection. First copies come first, so most blobs get only one look.
+fn queues_by_shelf(blobs: Vec<Vec<BlobCopy>>) -> Vec<Vec<BlobCopy>> {
+    let mut ranked = Vec::from_iter(blobs.into_iter().flat_map(|copies| (0..).zip(copies)));
+    ranked.sort_by_key(|&(rank, _): &(usize, _)| rank);
+    let mut queues = BTreeMap::<String, Vec<_>>::new();
+    for (_, copy) in ranked {
+        queues.entry(copy.shelf.clone()).or_default().push(copy);
+    }
+    queues.into_values().collect()
 }

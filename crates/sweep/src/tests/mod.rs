@@ -6,6 +6,7 @@ mod dispatch;
 mod freeing;
 mod hostile;
 mod ledgers;
+mod reach;
 mod waits;
 
 use std::ops::ControlFlow;

@@ -1,5 +1,8 @@
 //! The runs that a sweep or a hunt makes twice unasked: its first, its first failure, and those that a sick checker may have failed.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use tidelock_tests::bucket::Bucket;
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
 use tidelock_tests::{Bench, Ended, alone, execute};
@@ -54,6 +57,22 @@ fn a_resumed_sweep_makes_the_second_runs_that_are_lacking_and_no_more() {
     assert_eq!(confirmed(&bench), [3, 6]);
     with_hook(&bench, "touch $BENCH/ran", &format!("{SWEEP} 3..9")).expect(1);
     assert!(!bench.path("ran").exists());
+}
+
+#[test]
+fn progress_counts_the_stored_seeds_that_await_a_second_run() {
+    let bench = hooked_bench("true", "");
+    with_hook(&bench, "", &format!("{SWEEP} 1..3 --rerun-percent 0")).expect(0);
+    let mut command = bench.command(format!("{SWEEP} 1..3 --rerun-percent 100").split(' '));
+    command.env("HOOK", "until [ -e $BENCH/.tidelock-go ]; do sleep 0.1; done");
+    command.env("BENCH", bench.path("")).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut sweep = command.spawn().unwrap();
+    let mut lines = BufReader::new(sweep.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let progress = lines.find(|line| line.contains("of 3 seeds")).unwrap();
+    bench.write(".tidelock-go", "");
+    lines.for_each(drop);
+    assert!(sweep.wait().unwrap().success());
+    assert!(progress.starts_with("3 of 3 seeds"), "{progress}");
 }
 
 #[test]

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use tidelock_hunt::Known;
@@ -84,6 +84,8 @@ pub struct Sweep {
 
 /// A seed takes some 200 bytes of memory, and a stranger's store can ask for millions with one empty file.
 const MAX_UNNAMED_SEEDS: usize = 1_000_000;
+
+const TICK: Duration = Duration::from_millis(200);
 
 const EXAMPLES: &str = "\
 Stopped at any moment and started again, it goes on where it was. Exits with 1 if a seed failed or
@@ -232,6 +234,16 @@ impl Sweep {
     }
 }
 
+/// Moves the bar by what is stored. A seed is shown later, if it awaits a second run or the submitter is busy with another.
+async fn advance(bar: ProgressBar, count_done: impl Fn() -> usize) -> Infallible {
+    loop {
+        let began = Instant::now();
+        bar.set_position(count_done() as u64);
+        // Each count goes through all seeds.
+        tokio::time::sleep(TICK.max(50 * began.elapsed())).await;
+    }
+}
+
 /// Names the bottleneck beside the bar, or in a line now and then, even while no seed is finished.
 async fn report(bar: ProgressBar, bottleneck: watch::Receiver<Option<Bottleneck>>) -> Infallible {
     const LINE_PERIOD_S: u64 = 5;
@@ -265,6 +277,7 @@ impl Progress {
     ) -> Result<()> {
         let mut progress = Self::new(submitter.asked_runs());
         let reporting = report(progress.bar.clone(), submitter.bottleneck());
+        let advancing = advance(progress.bar.clone(), submitter.count_of_done());
         let watcher = &mut |history: &History| {
             progress.show(history);
             watcher(history)
@@ -272,6 +285,7 @@ impl Progress {
         tokio::select! {
             done = submitter.complete(watcher) => Ok(done?),
             never = reporting => match never {},
+            never = advancing => match never {},
         }
     }
 
@@ -283,14 +297,13 @@ impl Progress {
             if is_quiet() { ProgressDrawTarget::hidden() } else { ProgressDrawTarget::stderr() };
         let bar = ProgressBar::with_draw_target(Some(seeds as u64), target)
             .with_style(style.expect("the template is valid"));
-        bar.enable_steady_tick(Duration::from_millis(200));
+        bar.enable_steady_tick(TICK);
         let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
         Self { bar, failures: 0, causes: BTreeSet::new() }
     }
 
     fn show(&mut self, history: &History) {
         let (bar, state) = (&self.bar, history.state());
-        bar.inc(1);
         for cause in
             findings::causes(&state).into_iter().filter(|it| self.causes.insert(it.clone()))
         {

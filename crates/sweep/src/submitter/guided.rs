@@ -6,7 +6,8 @@
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 
-use super::{Submitter, Workers, awaits_second_run};
+use super::review::awaits_second_run;
+use super::{Submitter, Workers};
 use crate::job::Policy;
 use crate::{History, Result, RunName, Runner, Sweep};
 

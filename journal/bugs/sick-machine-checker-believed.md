@@ -13,6 +13,8 @@ So two verdicts with no doubt between them are still `NONDETERMINISTIC`. That in
 To forgive the result, as a repair does, would leave its trace with the old verdict for `fetch` and `collect` to prefer. So the doubt names the blobs.
 
 **What is left.** A checker that passes anything on a sick machine, such as `! python3 judge.py`, can overrule a true failure there. The command warns of each overruled seed.
+`tests/known_bugs/operator/sick-pass-overrules-failure` shows it. A sick machine and then a sound one leave the same records as the other way round, so any rule is wrong for one of the two.
+To try the checker on an empty run doesn't help, since a sound `! grep` passes that too.
 
 **Test.** `seeds_that_a_sick_checker_failed_before_any_had_passed_pass_on_the_mended_machine` and the three after it in `second_runs.rs`, and `a_first_seed_that_a_sick_submitter_has_failed_passes_on_a_sound_worker` in `workers/blame.rs`.
 

@@ -38,7 +38,7 @@ class LifeFaults(ContentFaults):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self.editions = itertools.count(1_000_000)
-        self.user, self.outcast = Node(self.fleet, "user"), Node(self.fleet, "outcast")
+        self.user, self.outcast = self.fleet.user, self.fleet.outcast
         self.kept: list[tuple[Address, dict[str, str]]] = []
         self.gone: list[Address] = []
         self.sweeps: list[bytes] = []

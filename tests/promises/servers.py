@@ -138,7 +138,7 @@ class RoleFaults(Faults):
 
     def keeping_clients_out(self):
         """Meanwhile, no client reaches a keeper but from the operator's machine."""
-        others = [client.machine for client in self.clients()] + [SimpleNamespace(address=HERE)]
+        others = [client.machine for client in [*self.clients(), self.fleet.user, self.fleet.outcast]] + [SimpleNamespace(address=HERE)]
         return self.fleet.network.filtering(list(itertools.product(others, [keeper.machine for keeper in self.fleet.keepers])), "-j DROP")
 
 

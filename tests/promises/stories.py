@@ -178,7 +178,7 @@ class ContentFaults(Faults):
         self.random.choice([self.flip, self.flip, self.tear])(path)
 
     def keeping_workers_out(self):
-        pairs = [(worker.machine, keeper.machine) for worker in self.fleet.workers for keeper in self.fleet.keepers]
+        pairs = [(worker.machine, keeper.machine) for worker in [*self.fleet.workers, self.fleet.outcast] for keeper in self.fleet.keepers]
         return self.fleet.network.filtering(pairs, "-j DROP")
 
     def sweep_a_fork(self):

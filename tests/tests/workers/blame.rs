@@ -143,10 +143,12 @@ fn a_workers_first_error_is_not_taken_to_last() {
 fn a_seed_needs_no_machine_that_lives_longer_than_the_seed_takes() {
     let rig = Rig::start();
     let mut sweep = rig.sweep("1..2");
-    for _ in 0..2 {
+    // That is the second, unless a lease or the keeper's seat has lapsed on a busy machine.
+    eventually("a worker dies that has taken the seed over with no control", || {
         let mut worker = rig.worker("brief", KILL_WORKER);
         eventually("its end", || worker.has_ended());
-    }
+        log(&worker).contains("taking over") && !log(&worker).contains("Control")
+    });
     let hook = format!(
         "[ $TIDELOCK_SEED = 1 ] && touch $BENCH/tired-$NUMBER || [ ! -e $BENCH/tired-$NUMBER ] || {KILL_WORKER}"
     );

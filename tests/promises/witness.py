@@ -5,10 +5,12 @@ import itertools
 import threading
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 import wire
 
 TOPIC_S = 15
+LAST_ROUND_THREADS = 8
 DELETIONS = wire.DELETIONS.hex()
 
 
@@ -189,8 +191,8 @@ class Probe:
         return keepers + [self.ask_shelf] * len(self.fleet.shelves)
 
     def last_round(self):
-        for keeper, topic in itertools.product(self.fleet.keepers, self.topics):
-            self.read(keeper, topic)
-        for shelf in self.fleet.shelves:
-            for name in self.written[shelf]:
-                self.request(shelf, "GET", name)
+        with ThreadPoolExecutor(LAST_ROUND_THREADS) as pool:
+            asked = [pool.submit(self.read, keeper, topic) for keeper, topic in itertools.product(self.fleet.keepers, self.topics)]
+            asked += [pool.submit(self.request, shelf, "GET", name) for shelf in self.fleet.shelves for name in self.written[shelf]]
+            for question in asked:
+                question.result()

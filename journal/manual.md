@@ -58,7 +58,7 @@ None has a container, chaos or a fleet.
 
 **32: the manual misled.** Its example of a feature that "would stop the run" was `io_uring_setup`, which Tidelock has long answered. The example is now `userfaultfd`.
 
-**29: the product is wrong,** and that is still open. Twenty threads died of one exception, a second apart. The run failed for sure, but with four signatures for one bug, and the first was undecided.
+**29: the product was wrong,** and [is mended](bugs/repeated-exception-has-four-signatures.md). Twenty threads died of one exception, a second apart. The run failed for sure, but with four signatures for one bug, and the first was undecided.
 The likely cause, from reading `supervisor/lines/passage.rs`, is that tracebacks which follow each other in a stream are gathered into one passage, however far apart in time.
 That passage has several threads, so it counts as mixed at the time of its first line. Beyond 16 KiB it leaves out frames, so later reports name another place, and then none.
 No wrong program passes, but `--known` can call such a failure new.

@@ -267,3 +267,23 @@ fn a_group_of_exceptions_has_its_member_in_the_signature_whatever_it_ends() {
         }
     }
 }
+
+#[test]
+fn an_exception_that_ends_one_thread_after_another_has_one_signature() {
+    let bench = Bench::default();
+    let server = "import json, socket, socketserver, threading, time
+class Handler(socketserver.BaseRequestHandler):
+    def handle(self): json.loads('x')
+server = socketserver.ThreadingTCPServer(('', 7000), Handler)
+threading.Thread(target=server.serve_forever, daemon=True).start()
+for _ in range(80):
+    socket.create_connection(('localhost', 7000)).close()
+    time.sleep(0.5)";
+    bench.write("app.py", server);
+    let host = "{ processes: [{ path: python3, args: /scenario/app.py }] }";
+    bench.write("s.yaml", format!("general: {{ stop_time: 60s }}\nhosts: {{ db: {host} }}"));
+    let ended = bench.tidelock("run s.yaml --out run").expect(1).says("JSONDecodeError");
+    let said = ended.stdout + &ended.stderr;
+    assert_eq!(said.matches("failed: db at").count(), 1, "{said}");
+    assert!(!said.contains("could not be decided"), "{said}");
+}

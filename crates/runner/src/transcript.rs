@@ -110,7 +110,7 @@ struct Reader {
     loose_ends: BTreeMap<u32, passages::Catchers>,
     /// The processes whose main thread was left waiting for the others.
     never_woken: BTreeSet<u32>,
-    /// The service and the time of each passage that several threads wrote.
+    /// The service and the time of each report that may have lines of several threads.
     mixed: BTreeSet<(Option<u32>, Instant)>,
     latest_reports: VecDeque<Report>,
     /// When the last second of the next end began, if faults have stretched it.
@@ -264,9 +264,8 @@ impl Reader {
                 self.passage.push(Piece { at: since, thread, text: text.to_vec() });
                 if !goes_on {
                     let pieces = std::mem::take(&mut self.passage);
-                    if pieces.iter().any(|piece| piece.thread != pieces[0].thread) {
-                        self.mixed.insert((self.process(process).planned, pieces[0].at));
-                    }
+                    let service = self.process(process).planned;
+                    self.mixed.extend(passages::overlaps(&pieces).map(|at| (service, at)));
                     let loose_ends = self.loose_ends.entry(process).or_default();
                     let found = passages::reports_in(&pieces, process, loose_ends);
                     for found in found {

@@ -2,6 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Span;
+
+/// Threads that share a buffer write each other's lines, so for this long after a cue no count says whose are owed.
+/// A stack is printed within a few turns of the scheduler.
+pub const CROWDED_SPAN: Span = Span::from_millis(100);
+
 /// A host records each line that has a cue, with the lines that belong to it, as a *passage*. Those are
 /// the indented lines on either side, and as many others as its cues take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Impairment, Link, Path, Route};
-pub use self::cue::Cue;
+pub use self::cue::{CROWDED_SPAN, Cue};
 pub use self::evidence::{LinkEffect, LinkPart, MetChange};
 pub use self::fork::ForkPlan;
 use self::network::Lan;

@@ -9,6 +9,7 @@ use std::sync::{LazyLock, OnceLock};
 
 use regex::{Regex, RegexBuilder};
 use tidelock_protocol::Instant;
+use tidelock_protocol::world::CROWDED_SPAN;
 use tidelock_scenario::reports::{
     CAUSE, CHAIN_LINKS, EXEMPT_LINES, REPORTS, Reading, ReportKind, TRACEBACK,
 };
@@ -19,7 +20,7 @@ pub use self::place::SourcePlace;
 pub use self::text::plain;
 use self::text::{lines_of, unwrapped, without_chatter};
 
-/// Text that one thread wrote, with the time of the latest cue.
+/// Text that one thread wrote, with the time of the latest cue or change of writer.
 pub struct Piece {
     pub at: Instant,
     pub thread: u32,
@@ -80,6 +81,16 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
     reports.retain(|found| known.insert((found.at, found.line.clone(), found.place.clone())));
     reports.sort_by_key(|found| found.at);
     reports
+}
+
+/// Returns the times of the pieces that another thread may have cut into: its own came right after, or theirs went on later.
+pub fn overlaps(pieces: &[Piece]) -> impl Iterator<Item = Instant> {
+    let pairs = pieces.iter().zip(pieces.iter().skip(1)).enumerate();
+    let overlapping = pairs.filter(|&(place, (earlier, later))| {
+        let goes_on = || pieces[place + 1..].iter().any(|piece| piece.thread == earlier.thread);
+        earlier.thread != later.thread && (later.at < earlier.at + CROWDED_SPAN || goes_on())
+    });
+    overlapping.flat_map(|(_, (earlier, later))| [earlier.at, later.at])
 }
 
 /// The threads that wrote a passage.

@@ -4,6 +4,7 @@ use core::ops::Range;
 
 use tidelock_protocol::record::Event;
 use tidelock_protocol::text::last_line_start;
+use tidelock_protocol::world::CROWDED_SPAN;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cutter::CONTEXT_BYTES;
@@ -19,9 +20,6 @@ const BYTES_AFTER_CUE: usize = 1024;
 const GAP: &[u8] = b"...";
 /// A passage can be carried on after so many lines that are not indented. A relay mixes those of others in.
 const MAX_LINES_BETWEEN: u8 = 24;
-/// Threads that share a buffer write each other's lines, so for this long after a cue no count says whose are owed.
-/// A stack is printed within a few turns of the scheduler.
-const CROWDED_SPAN: Span = Span::from_millis(100);
 
 /// What the cues of a line ask for.
 #[derive(Clone, Copy)]
@@ -50,7 +48,7 @@ pub struct Passage {
     pub process: Pid,
     /// The path of the file that got it, if that is neither a log nor a standard error, and else empty.
     unlisted: Rc<[u8]>,
-    /// Where each piece of the text begins, the time of the latest cue, and who wrote it.
+    /// Where each piece of the text begins, the time of the latest cue or change of writer, and who wrote it.
     pieces: Vec<(usize, Instant, Tid)>,
     pub text: Vec<u8>,
     /// The text beyond this length is kept only if a line that belongs to the passage follows.
@@ -63,6 +61,8 @@ pub struct Passage {
     awaited: BTreeMap<Tid, u8>,
     /// The threads whose latest cue was a shared one. Their next may end its stack, and so belongs to it.
     in_stack: BTreeSet<Tid>,
+    /// When the latest line came that could have begun a passage.
+    latest_cue: Instant,
     /// Before these times it takes every line, and holds any number. See [`CROWDED_SPAN`].
     takes_until: Instant,
     holds_until: Instant,
@@ -155,6 +155,7 @@ impl Passage {
             owed_lines: 0,
             awaited: BTreeMap::new(),
             in_stack: BTreeSet::new(),
+            latest_cue: first.at,
             takes_until: Instant::ZERO,
             holds_until: Instant::ZERO,
         };
@@ -171,6 +172,10 @@ impl Passage {
         let awaits_others = self.awaited.keys().any(|&thread| thread != line.writer);
         match line.role {
             _ if self.text.len() >= 2 * FULL_BYTES => false,
+            // To end between two reports leaves each the room for its frames.
+            _ if self.text.len() >= FULL_BYTES / 2 && !awaits_others && self.is_over_by(line) => {
+                false
+            }
             _ if self.owed_lines > 0 => true,
             _ if line.writers().any(owes) => true,
             Some(Role { carries_on: true, .. }) => true,
@@ -184,6 +189,14 @@ impl Passage {
             }
             None => is_indented(line.text) && is_adjacent,
         }
+    }
+
+    /// Whether `line` is the heading of another report, long after the latest cue.
+    fn is_over_by(&self, line: &Line<'_>) -> bool {
+        line.role.is_some_and(|role| role.is_shared && role.takes > 0)
+            && !is_indented(line.text)
+            && !line.is_mixed()
+            && self.latest_cue + CROWDED_SPAN <= line.at
     }
 
     /// Keeps a `line` that is no part of it, in case it is carried on. Returns false if it can't be.
@@ -251,10 +264,13 @@ impl Passage {
 
     fn append(&mut self, line: &Line<'_>) {
         let begins = line.role.is_some_and(|role| role.begins);
+        if begins {
+            self.latest_cue = line.at;
+        }
         let starts = [0].into_iter().chain(line.pieces.iter().map(|&(end, _)| end));
         for (start, thread) in starts.zip(line.writers()) {
             let &(_, since, latest) = self.pieces.last().expect("a passage begins with a piece");
-            let at = if begins { line.at.max(since) } else { since };
+            let at = if begins || thread != latest { line.at.max(since) } else { since };
             if (at, thread) != (since, latest) {
                 self.pieces.push((self.text.len() + start, at, thread));
             }

@@ -13,6 +13,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Patching code](patching.md): changing instructions in a program whose code can't always be told from its data.
 - [Running code in place](in-place.md): how pages in doubt leave the translator, and why generated code stays there.
 - [Lean translations](lean-translations.md): generated code with no counts and real returns, and which code of a file is translated at all.
+- [Smaller code caches](smaller-caches.md): where a Node.js process's memory goes, and why 300 still take more than in Shadow.
 - [Asking for files](inputs.md): how thousands of processes look up real files, and how each look-up is recorded.
 - [The linker's cache](linker-cache.md): why a run must not depend on libraries that it doesn't use.
 - [Parking loops that make no call](spins.md): proving that a spinning thread changes nothing.

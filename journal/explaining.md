@@ -104,3 +104,7 @@ That is a third, and the aim of 135 is missed for the proof. What is left is fou
 - Not tried: trials that record no calls or packets, which would also spare a restored run its old records; and snapshots saved by the recording, from which the first proof could start.
 
 Where a packet was read is now asked in the excerpt too, which saves one more whole run when the event is a packet.
+
+**A second look at the plan, with no run, found nothing that can simply be left out.** Each of the three proofs is a claim that `explain` prints, and the excerpt can't do without the recording.
+A snapshot from the recording would spare the first proof only the time before the turning point, a third of its 55 at most, less a restore. The turning point isn't known by then, so the time would be a guess.
+That leaves over 160, and was not built. The rest of the way to 135 needs cheaper whole runs.

@@ -83,3 +83,4 @@ Shadow's runs met the heavier load, which favours us. We didn't find out why a f
 
 **Node.js is the worst, and is not mended.** Each process translates the same code of V8 into a cache of its own, 10 MiB beside 6 of heap, and that took 40% of the CPU of a short run.
 The caches can't be merged: 958 of their 984 MiB are distinct, since each process translates in its own order. The cure is to share translations of a file's code between processes.
+[A later entry](smaller-caches.md) has them at 5.5 GiB.

@@ -4,7 +4,9 @@ use iced_x86::{Code, FlowControl, Instruction, Mnemonic};
 
 use crate::decode::{self, code};
 use crate::emit::*;
+use crate::exits::Reason;
 use crate::lean;
+use crate::marks::MarkKind;
 use crate::region::*;
 use crate::rewrite::Body;
 
@@ -162,7 +164,7 @@ impl Body<'_> {
                 self.out.look_up();
                 continue;
             };
-            match lean::find(&self.out.marks[first_mark..], target) {
+            match lean::find(self.out.marks.range(first_mark..self.out.marks.len()), target) {
                 Some((offset, _)) => self.out.aim(site, offset),
                 None => self
                     .out

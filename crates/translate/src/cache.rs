@@ -6,12 +6,13 @@ use core::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::decode::{self, Decoded, Extent, code, page_of};
-use crate::emit::{Edge, Emitter, MarkKind, RESERVE_ITEMS};
+use crate::emit::{Edge, Emitter, RESERVE_ITEMS};
 use crate::heads::{self, Entries};
+use crate::marks::MarkKind;
 use crate::pages::Page;
 use crate::region::{Region, RegionAllocator, Table};
 use crate::rewrite;
-use crate::{Alias, Process, Stop, lean, least};
+use crate::{Alias, Process, Stop, exits, lean, least};
 
 /// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
 const MAX_PROTECTED_PAGES: usize = 1 << 13;
@@ -270,7 +271,7 @@ impl Cache {
         if guest >= bytes.end {
             return None;
         }
-        let (offset, known) = lean::find(&self.out.marks[block.marks()], guest)?;
+        let (offset, known) = lean::find(self.out.marks.range(block.marks()), guest)?;
         let mut entries = Entries::default();
         entries[Edge::Plain] = offset;
         let (bytes_before, first_incoming, first_local) =
@@ -320,18 +321,18 @@ impl Cache {
     fn link(&mut self, number: NonZeroU32, id: BlockId, entry: u32) {
         let (exit, block) =
             (&mut self.out.exits[number.get() as usize], &mut self.blocks[id.index()]);
-        let is_local = exit.is_local && !block.is_in_two_pages();
+        let is_local = exit.is_local() && !block.is_in_two_pages();
         let first = if is_local { &mut block.first_local } else { &mut block.first_incoming };
-        exit.next_incoming = first.replace(number);
-        let site = exit.site;
+        exit.set_next_incoming(first.replace(number));
+        let site = exit.site();
         self.out.aim(site, entry);
     }
 
     fn unlink_exits(&mut self, mut next: Option<NonZeroU32>) {
         while let Some(number) = next {
             let exit = self.out.exits[number.get() as usize];
-            self.out.aim(exit.site, exit.stub);
-            next = exit.next_incoming;
+            self.out.aim(exit.site(), exits::stub_of(number.get()));
+            next = exit.next_incoming();
         }
     }
 
@@ -343,8 +344,10 @@ impl Cache {
         if block.entries[Edge::Indirect] != 0 {
             self.out.remove_target(block.guest, block.entries[Edge::Indirect], block.is_lean);
         }
-        for index in block.marks().filter(|_| block.is_lean) {
-            let mark = self.out.marks[index];
+        if !block.is_lean {
+            return;
+        }
+        for mark in self.out.marks.range(block.marks()) {
             if let MarkKind::Branch { call_bytes: bytes @ 1.., .. } = mark.kind {
                 self.out.forget_return(mark.guest + u64::from(bytes));
             }

@@ -2,7 +2,9 @@
 //! which it leaves, and the marks that lead from a fault back to the guest's instruction.
 
 use crate::decode::{self, Decoded};
+use crate::exits::{self, Exit, MAX_EXITS, Reason};
 use crate::least;
+use crate::marks::{Mark, MarkKind, Marks};
 use crate::region::*;
 use crate::targets::JumpTables;
 
@@ -14,7 +16,7 @@ pub const JNZ: &[u8] = &[0x0f, 0x85];
 pub const SHORT_JMP: u8 = 0xeb;
 pub const JRCXZ: u8 = 0xe3;
 
-/// More than the translation of any block takes: bytes of code or of stubs, and items of a table.
+/// More than the translation of any block takes: bytes of code, and items of a table.
 const RESERVE_BYTES: u32 = 1 << 20;
 pub const RESERVE_ITEMS: usize = 1 << 14;
 
@@ -32,72 +34,6 @@ pub enum Edge {
     Call,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reason {
-    Goto(Edge),
-    /// The code at the target has changed behind an alias.
-    Stale(Edge),
-    Syscall {
-        bytes: u8,
-    },
-    Emulated,
-    FarBranch,
-    TrapFlag,
-    OverlongShift,
-    LongInvalid,
-    Doubtful,
-    /// The instruction at the target is to be run as a step.
-    Step,
-    /// The flags are spoiled until this many more instructions have run.
-    SliceOver {
-        min_steps: u8,
-    },
-    Breakpoint,
-}
-
-#[derive(Clone, Copy)]
-pub struct Exit {
-    pub target: u64,
-    pub reason: Reason,
-    /// It stays within a page, whose blocks become suspect together, so only its target's death unlinks it.
-    pub is_local: bool,
-    /// The offset of the displacement that leads to the stub, or zero if it may not be linked.
-    pub site: u32,
-    pub stub: u32,
-    /// The next exit that is linked to the same block.
-    pub next_incoming: Option<core::num::NonZeroU32>,
-}
-
-/// What a fault means in the code from `offset` up to the next mark. In a lean block each instruction's translation
-/// begins with a mark or lies among copies, and the registers there are the guest's, unless the mark says otherwise.
-#[derive(Clone, Copy)]
-pub struct Mark {
-    pub guest: u64,
-    pub offset: u32,
-    pub kind: MarkKind,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum MarkKind {
-    /// Instructions that were copied as they are.
-    Copies,
-    /// One instruction, with the guest's registers.
-    Rewritten,
-    /// The same, for a repeated string instruction in a block that compares its own bytes after each store.
-    AliasedString,
-    /// One instruction. The guest's value of this register is in [`SAVED_BASE`].
-    Borrowed(u8),
-    /// A call, a return or an indirect jump. The guest's `r11` is in its slot.
-    Branch {
-        /// Whether `rcx` is in its slot too.
-        borrows_rcx: bool,
-        /// For a real call, the length of the guest's instruction. Else zero.
-        call_bytes: u8,
-    },
-    /// No instruction of the guest's. It can't fault, and the registers are never the guest's.
-    Own,
-}
-
 pub struct Emitter {
     pub region: Region,
     /// See [`crate::Translator::new`].
@@ -107,10 +43,11 @@ pub struct Emitter {
     /// See [`tidelock_protocol::counted::Slice::hastens_pauses`]. The cache is flushed when it changes.
     pub hastens_pauses: bool,
     code_end: u32,
-    stubs_end: u32,
+    /// How many stubs have been written. They outlast their exits, since each depends only on its number.
+    pub stub_count: u32,
     /// The first is where an indirect branch goes whose target isn't in the jump table.
     pub exits: Table<Exit>,
-    pub marks: Table<Mark>,
+    pub marks: Marks,
     /// Return addresses, for `push` to read.
     constants: Table<u64>,
     pub jump_tables: JumpTables,
@@ -122,13 +59,12 @@ pub struct Emitter {
 #[derive(Clone, Copy)]
 pub struct Checkpoint {
     code_end: u32,
-    stubs_end: u32,
     lengths: [usize; 3],
 }
 
 impl Emitter {
     /// The stub of the first exit.
-    pub const MISS: u32 = STUBS;
+    pub const MISS: u32 = exits::stub_of(0);
 
     /// It must be [reset](Self::reset) before it is used.
     pub fn new(region: Region, allocator: &mut RegionAllocator, is_counted: bool) -> Self {
@@ -138,9 +74,9 @@ impl Emitter {
             is_lean: false,
             hastens_pauses: false,
             code_end: CODE,
-            stubs_end: STUBS,
-            exits: allocator.table(1 << 23),
-            marks: allocator.table(1 << 23),
+            stub_count: 0,
+            exits: allocator.table(MAX_EXITS),
+            marks: Marks::new(allocator),
             constants: allocator.table(1 << 21),
             jump_tables: JumpTables::new(allocator),
             return_routine: 0,
@@ -149,26 +85,25 @@ impl Emitter {
 
     pub fn reset(&mut self) {
         // No block starts at zero, which stands for "none".
-        self.roll_back(Checkpoint { code_end: CODE + 64, stubs_end: STUBS, lengths: [0; 3] });
-        self.stub(Reason::Goto(Edge::Indirect), 0, 0, false);
+        self.roll_back(Checkpoint { code_end: CODE + 64, lengths: [0; 3] });
+        self.add_exit(Reason::Goto(Edge::Indirect), 0, 0);
         self.jump_tables.clear();
         self.return_routine = 0;
     }
 
     pub fn is_nearly_full(&self) -> bool {
         self.code_end > STUBS - RESERVE_BYTES
-            || self.stubs_end > JUMP_TABLES - RESERVE_BYTES
             || self.jump_tables.room() < RESERVE_ITEMS
             || self.exits.room().min(self.marks.room()).min(self.constants.room()) < RESERVE_ITEMS
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
         let lengths = [self.exits.len(), self.marks.len(), self.constants.len()];
-        Checkpoint { code_end: self.code_end, stubs_end: self.stubs_end, lengths }
+        Checkpoint { code_end: self.code_end, lengths }
     }
 
-    pub fn roll_back(&mut self, Checkpoint { code_end, stubs_end, lengths }: Checkpoint) {
-        (self.code_end, self.stubs_end) = (code_end, stubs_end);
+    pub fn roll_back(&mut self, Checkpoint { code_end, lengths }: Checkpoint) {
+        self.code_end = code_end;
         self.exits.truncate(lengths[0]);
         self.marks.truncate(lengths[1]);
         self.constants.truncate(lengths[2]);
@@ -282,42 +217,5 @@ impl Emitter {
         if self.is_lean {
             self.mark(guest, MarkKind::Rewritten);
         }
-    }
-
-    pub fn mark_at(&self, offset: u32) -> Mark {
-        self.marks[self.marks.partition_point(|mark| mark.offset <= offset) - 1]
-    }
-
-    /// A branch that leaves the cache for good.
-    pub fn exit(&mut self, opcode: &[u8], reason: Reason, target: u64) {
-        let stub = self.stub(reason, target, 0, false);
-        self.relative(opcode, stub, &[]);
-    }
-
-    /// Stands for the instruction at `guest`, which is left to the caller of the translator.
-    pub fn refuse(&mut self, reason: Reason, guest: u64) {
-        self.mark_if_lean(guest);
-        self.exit(JMP, reason, guest);
-    }
-
-    /// A branch that leaves the cache until it is linked to its target's block.
-    pub fn linkable_exit(&mut self, opcode: &[u8], edge: Edge, target: u64, is_local: bool) {
-        let site = self.here() + opcode.len() as u32;
-        let stub = self.stub(Reason::Goto(edge), target, site, is_local);
-        self.relative(opcode, stub, &[]);
-    }
-
-    fn stub(&mut self, reason: Reason, target: u64, site: u32, is_local: bool) -> u32 {
-        let stub = self.stubs_end;
-        let exit = Exit { target, reason, is_local, site, stub, next_incoming: None };
-        let number = self.exits.push(exit);
-        core::mem::swap(&mut self.code_end, &mut self.stubs_end);
-        if reason == Reason::Goto(Edge::Call) {
-            self.finish_call();
-        }
-        self.relative(&[0xc7, 0x05], EXIT_NUMBER, &number.to_le_bytes()); // mov [exit], number
-        self.relative(&[0xff, 0x25], GATE, &[]); // jmp [gate]
-        core::mem::swap(&mut self.code_end, &mut self.stubs_end);
-        stub
     }
 }

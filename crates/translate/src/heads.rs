@@ -7,6 +7,7 @@ use tidelock_protocol::registers::Registers;
 
 use crate::decode::{self, Decoded, code};
 use crate::emit::*;
+use crate::exits::Reason;
 use crate::least;
 use crate::region::*;
 
@@ -15,19 +16,24 @@ const SHORT_JNZ: u8 = 0x75;
 
 /// Where the translation of a block is entered, for each kind of [`Edge`]. It is zero for one that hasn't been needed yet.
 #[derive(Clone, Copy, Default)]
-pub struct Entries([u32; 5]);
+pub struct Entries([u32; 4]);
+
+/// Only a lean block is come to by [`Edge::Call`], and only one that counts by [`Edge::Forward`].
+fn index_of(edge: Edge) -> usize {
+    (if edge == Edge::Call { Edge::Forward } else { edge }) as usize
+}
 
 impl core::ops::Index<Edge> for Entries {
     type Output = u32;
 
     fn index(&self, edge: Edge) -> &u32 {
-        &self.0[edge as usize]
+        &self.0[index_of(edge)]
     }
 }
 
 impl core::ops::IndexMut<Edge> for Entries {
     fn index_mut(&mut self, edge: Edge) -> &mut u32 {
-        &mut self.0[edge as usize]
+        &mut self.0[index_of(edge)]
     }
 }
 

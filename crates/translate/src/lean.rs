@@ -11,7 +11,10 @@
 //! - A return pops the guest's address, and looks for it there. The `ret` then pops the other from the table itself.
 //!   If it is missing, as when the guest has changed its return address, it is looked up like that of a jump.
 
+use tidelock_protocol::registers::Registers;
+
 use crate::emit::*;
+use crate::marks::{Mark, MarkKind};
 use crate::region::*;
 
 const CALL: u8 = 0xe8;
@@ -37,15 +40,27 @@ fn entry_in_returns(guest: u64) -> u32 {
 
 /// Where the block with these `marks` has the translation of an instruction at `guest`, if one begins there. Also
 /// returns the address of an instruction from which all up to it are copies.
-pub fn find(marks: &[Mark], guest: u64) -> Option<(u32, u64)> {
-    let index = marks.partition_point(|mark| mark.guest < guest || mark.kind == MarkKind::Own);
-    let next = marks.get(index)?;
+pub fn find(mut marks: impl Iterator<Item = Mark>, guest: u64) -> Option<(u32, u64)> {
+    let mut before = None;
+    let next = loop {
+        match marks.next()? {
+            mark if mark.guest < guest || mark.kind == MarkKind::Own => before = Some(mark),
+            mark => break mark,
+        }
+    };
     if next.guest == guest {
         return Some((next.offset, guest));
     }
-    let copies = marks[..index].last().filter(|mark| mark.kind == MarkKind::Copies)?;
+    let copies = before.filter(|mark| mark.kind == MarkKind::Copies)?;
     let offset = copies.offset + (guest - copies.guest) as u32;
     (offset < next.offset).then_some((offset, copies.guest))
+}
+
+/// Does what the callee's entry would have, for a `call` that has left the cache by its stub.
+pub fn finish_call(region: Region, registers: &mut Registers) {
+    // SAFETY: the `call` has just written these bytes of the guest's stack.
+    unsafe { (registers.rsp as *mut u64).write_unaligned(registers.r11) };
+    registers.r11 = region.word(SAVED_R11);
 }
 
 impl Emitter {
@@ -55,7 +70,8 @@ impl Emitter {
         match edge {
             Edge::Call => {
                 self.mark(guest, MarkKind::Own);
-                self.finish_call();
+                self.put(&[0x4c, 0x89, 0x1c, 0x24]); // mov [rsp], r11
+                self.restore(R11, SAVED_R11);
             }
             Edge::Indirect => {
                 self.mark(guest, MarkKind::Own);
@@ -65,12 +81,6 @@ impl Emitter {
             Edge::Plain | Edge::Forward | Edge::Counted => {}
         }
         entry
-    }
-
-    /// What follows the `call` of an [`Edge::Call`].
-    pub fn finish_call(&mut self) {
-        self.put(&[0x4c, 0x89, 0x1c, 0x24]); // mov [rsp], r11
-        self.restore(R11, SAVED_R11);
     }
 
     /// A call that returns to `next`, which is left in `register`. `branch` writes the instruction, given its opcode.
@@ -90,7 +100,7 @@ impl Emitter {
     }
 
     /// No return to `guest` is to land in a block any more, until another call has been made.
-    pub fn forget_return(&mut self, guest: u64) {
+    pub fn forget_return(&self, guest: u64) {
         let entry = entry_in_returns(guest);
         // It is an address that belongs in another entry. So zeros will do for all but the first.
         self.region.set_word(entry, u64::from(entry == RETURNS));

@@ -23,8 +23,9 @@ pub const SAVED_RCX: u32 = SLOTS;
 pub const SAVED_R11: u32 = SLOTS + 8;
 /// The register that stands in for `rip` in an operand.
 pub const SAVED_BASE: u32 = SLOTS + 16;
-/// The number of the exit that was last taken.
-pub const EXIT_NUMBER: u32 = SLOTS + 24;
+/// Four bytes and one, whose sum is the number of the exit that was last taken.
+pub const EXIT_ROW: u32 = SLOTS + 24;
+pub const EXIT_IN_ROW: u32 = SLOTS + 28;
 /// The offset of the translation of the last indirect branch.
 pub const LAST_BRANCH: u32 = SLOTS + 32;
 pub const GATE: u32 = SLOTS + 40;

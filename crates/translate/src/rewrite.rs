@@ -10,8 +10,10 @@ use crate::Process;
 use crate::branches::Unaimed;
 use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
+use crate::exits::Reason;
 use crate::heads::{Entries, compare, head};
 use crate::least;
+use crate::marks::MarkKind;
 use crate::region::*;
 use crate::undefined::{Undefined, clear_condition_codes};
 

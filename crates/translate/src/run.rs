@@ -14,8 +14,10 @@ use tidelock_protocol::registers::Registers;
 
 use crate::cache::Cache;
 use crate::decode::{self, Decoded, Extent, STRING_BYTES_PER_UNIT};
-use crate::emit::{Checkpoint, Edge, MarkKind, Reason};
-use crate::lean::Interruption;
+use crate::emit::{Checkpoint, Edge};
+use crate::exits::{self, Reason};
+use crate::lean::{self, Interruption};
+use crate::marks::MarkKind;
 use crate::probe::{Finding, Probe};
 use crate::region::*;
 use crate::{Process, Stop, heads, rewrite};
@@ -141,7 +143,7 @@ impl Translator {
         else {
             return Interruption::Leaving;
         };
-        let mark = self.cache.out.mark_at(offset);
+        let mark = self.cache.out.marks.at(offset);
         match mark.kind {
             MarkKind::Copies => Interruption::At(mark.guest + u64::from(offset - mark.offset)),
             MarkKind::AliasedString => Interruption::Leaving,
@@ -201,7 +203,7 @@ impl Translator {
     /// Whether the translation at `rip` may have overwritten its instruction before it faulted. It needs
     /// no new translation after a fault that [`Self::admit_store`] has ended.
     pub fn may_be_overwritten(&self, rip: u64) -> bool {
-        let is_aliased = |offset| self.cache.out.mark_at(offset).kind == MarkKind::AliasedString;
+        let is_aliased = |offset| self.cache.out.marks.at(offset).kind == MarkKind::AliasedString;
         self.before_step.is_some() || self.region.offset_in_code(rip).is_some_and(is_aliased)
     }
 
@@ -260,22 +262,25 @@ impl Translator {
     /// The cache has been left by the gate, with `registers`, which this makes the guest's. Unless it
     /// returns why the guest has stopped, [`Self::enter`] comes next.
     pub fn leave(&mut self, registers: &mut Registers, process: &mut impl Process) -> Option<Stop> {
-        let number = self.region.word(EXIT_NUMBER) as u32;
+        let number = exits::last_taken(self.region);
         let exit = self.cache.out.exits[number as usize];
-        registers.rip = exit.target;
+        registers.rip = exit.target();
         match exit.reason {
             Reason::Goto(edge) => {
                 if edge == Edge::Indirect && !self.take_indirect_target(registers, process) {
                     return Some(Stop::BadTarget);
                 }
-                self.arrival = (edge, NonZeroU32::new(number).filter(|_| exit.site != 0));
+                if edge == Edge::Call {
+                    lean::finish_call(self.region, registers);
+                }
+                self.arrival = (edge, NonZeroU32::new(number).filter(|_| exit.site() != 0));
                 if let Some(step) = self.step.take() {
                     self.finish_step(&step, registers);
                 }
             }
             Reason::Stale(edge) => {
                 heads::undo_comparison(self.region, registers);
-                self.cache.drop_stale(exit.target, process);
+                self.cache.drop_stale(exit.target(), process);
                 self.arrival = (edge, None);
             }
             Reason::Step => {
@@ -284,9 +289,9 @@ impl Translator {
             }
             Reason::SliceOver { min_steps } => self.start_ending(min_steps),
             Reason::Syscall { bytes } => {
-                return Some(Stop::Syscall { next: exit.target + u64::from(bytes) });
+                return Some(Stop::Syscall { next: exit.target() + u64::from(bytes) });
             }
-            Reason::Breakpoint if process.has_breakpoint(exit.target) => {
+            Reason::Breakpoint if process.has_breakpoint(exit.target()) => {
                 return Some(Stop::Breakpoint);
             }
             // It has been removed, or it belongs to the process that this one was forked from.
@@ -304,7 +309,7 @@ impl Translator {
     /// Makes the registers of a fault or a trap the guest's. Returns false if it wasn't in the cache.
     pub fn recover(&self, registers: &mut Registers) -> bool {
         let Some(offset) = self.region.offset_in_code(registers.rip) else { return false };
-        let mark = self.cache.out.mark_at(offset);
+        let mark = self.cache.out.marks.at(offset);
         registers.rip = mark.guest;
         match mark.kind {
             MarkKind::Copies => registers.rip += u64::from(offset - mark.offset),
@@ -351,7 +356,7 @@ impl Translator {
         if (registers.rip << 16).cast_signed() >> 16 == registers.rip.cast_signed() {
             return true;
         }
-        registers.rip = self.cache.out.mark_at(self.region.word(LAST_BRANCH) as u32).guest;
+        registers.rip = self.cache.out.marks.at(self.region.word(LAST_BRANCH) as u32).guest;
         let branch = self.instruction_at(registers.rip, process);
         let popped = branch.map_or(0, |branch| branch.stack_pointer_increment());
         registers.rsp = registers.rsp.wrapping_add_signed((-popped).into());

@@ -5,7 +5,8 @@
 use iced_x86::{FlowControl, Instruction, Mnemonic, OpKind, RflagsBits as Flag};
 
 use crate::decode::{Decoded, may_fault};
-use crate::emit::{Emitter, MarkKind, RAX, RCX};
+use crate::emit::{Emitter, RAX, RCX};
+use crate::marks::MarkKind;
 use crate::region::{SAVED_BASE, SAVED_RCX, X87_ENVIRONMENT};
 
 const SHORT_JZ: u8 = 0x74;

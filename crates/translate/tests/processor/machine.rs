@@ -75,6 +75,21 @@ fn memory(range: Range<u64>) -> &'static mut [u8] {
     unsafe { std::slice::from_raw_parts_mut(range.start as _, (range.end - range.start) as usize) }
 }
 
+/// Returns how many bytes of the translator's region take memory after `fill`, which finds it empty.
+pub fn bytes_taken_by(fill: impl FnOnce()) -> usize {
+    let (start, bytes) = (REGION as *mut c_void, REGION_BYTES as usize);
+    let mut residency = vec![0_u8; bytes / 4096];
+    // SAFETY: no translator is in use, and `mincore` writes a byte for each page.
+    unsafe {
+        // It fails only on a Linux that has no huge pages.
+        madvise(start, bytes, MADV_NOHUGEPAGE);
+        assert_eq!(madvise(start, bytes, MADV_DONTNEED), 0);
+        fill();
+        assert_eq!(mincore(start, bytes, residency.as_mut_ptr()), 0);
+    }
+    4096 * residency.iter().filter(|&flags| flags & 1 != 0).count()
+}
+
 fn prepare_thread() -> Vec<u8> {
     let stack = vec![0_u8; 1 << 16].leak();
     let stack = stack_t { ss_sp: stack.as_mut_ptr().cast(), ss_flags: 0, ss_size: stack.len() };

@@ -209,6 +209,36 @@ fn the_count_does_not_depend_on_the_program_before() {
     assert_eq!(work_of_last(&[&across, &within]), work_of_last(&[&within]));
 }
 
+/// Each process has a cache of its own, so this decides how many Node.js servers or JVMs fit in a machine.
+#[test]
+fn a_branch_and_a_call_take_little_memory() {
+    const PROGRAMS: u8 = 40;
+    const CALLS: usize = 500;
+    let _alone = ADDRESSES.lock();
+    let mut program = Program::random(&mut Rng::with_seed(0));
+    (program.registers.rip, program.is_aliased) = (machine::CODE.start, false);
+    Machine::load(&program);
+    let bytes = machine::bytes_taken_by(|| {
+        // SAFETY: the machine has mapped the region for this.
+        let translator = &mut unsafe { Translator::new(machine::REGION, GATE, false) };
+        for number in 0..PROGRAMS {
+            // xor eax, eax; jnz elsewhere; call next; next: pop rax
+            let piece = [0x31, 0xc0, 0x0f, 0x85, number, 0, 0, 1, 0xe8, 0, 0, 0, 0, 0x58];
+            program.code = [&piece.repeat(CALLS)[..], &[0x0f, 0x0b]].concat(); // ud2
+            let machine = &mut Machine::load(&program);
+            translator.start_lean_slice();
+            let fault = run_slice(machine, translator, |_, _, _| {});
+            let end = machine::CODE.start + (CALLS * piece.len()) as u64;
+            assert_eq!(fault, Some(Fault { signal: libc::SIGILL, address: end, is_write: false }));
+            assert_eq!(machine.registers.rax, end - 1);
+            translator.end_slice(&machine.registers);
+            assert!(translator.end_program(machine));
+        }
+    });
+    let bytes_each = bytes / usize::from(PROGRAMS) / CALLS;
+    assert!(bytes_each < 250, "{bytes_each} bytes");
+}
+
 /// The work of a native guest's slices, which end only where blocks start. The cache is flushed at random.
 fn metered_slices(program: &Program, mut flushes: Option<&mut Rng>) -> Vec<(u64, u64)> {
     let machine = &mut Machine::load(program);

@@ -285,30 +285,9 @@ fn a_job_that_polls_between_its_parts_is_waited_for() {
     }
 }
 
-/// A job that only looks for signals is no relay, and one that fails before the stop time still does so.
-#[test]
-fn a_relay_that_counts_its_rounds_has_a_result_once_it_has_used_the_budget() {
-    let bench = Bench::with_program("scripted_job");
-    let (early_end, stop_time) = ("1h, stop_after: client", "30s");
-    for (name, steps, end, status, words) in [
-        ("early-end", "P-1", early_end, 0, COUNTED),
-        ("stop-time", "P-1", stop_time, 0, COUNTED),
-        ("late-failure", "P1080 a", "5 min", 1, "SIGABRT"),
-        ("signals", "G-1", early_end, 3, "EndlessComputation"),
-    ] {
-        let changes =
-            [("10s", end), ("s50000 m", "s50000"), ("peer: {", "peer: { cpu_speed: 50 MHz,")];
-        let run = edited(&scenario(&daemon(steps)), &changes);
-        bench.run(&run, name, "").expect(status).says(words);
-        let lasted_s = bench.json(&format!("{name}/stats.json"))["simulated_s"].as_f64().unwrap();
-        assert!(lasted_s > 19.0 && (end != early_end || lasted_s < 22.0), "{name}: {lasted_s}");
-    }
-    bench.tidelock("replay early-end --disturb").expect(0).says("identical");
-}
-
 /// Nothing tells it from a job that fails after some more rounds.
 #[test]
-fn a_relay_that_counts_its_rounds_passes_sooner_only_if_its_host_is_said_to_be_counted() {
+fn a_relay_that_counts_its_rounds_passes_only_if_its_host_is_said_to_be_counted() {
     let bench = Bench::with_program("scripted_job");
     let run = edited(&scenario(&daemon("P-1")), &[("10s", "300ms"), ("s50000 m", "s50000")]);
     bench.run(&run, "auto", "").expect(3).says("UnfinishedComputation").says("execution: counted");

@@ -231,8 +231,7 @@ impl Kernel {
         if self.meter.is_active()
             && let Some(is_vain) = schedule::is_vain_poll(call, number, result)
         {
-            let seeks_input = number.is_some_and(|number| schedule::asks_for_input(call, number));
-            self.review_computation(is_vain, seeks_input);
+            self.review_computation(is_vain);
         }
         if may_be_idle {
             match schedule::is_vain_poll(call, number, result) {

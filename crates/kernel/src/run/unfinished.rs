@@ -5,13 +5,11 @@
 //! moved new data, slept or was parked, less [`POLLING_WORK`] for each call.
 //!
 //! No end waits for a thread whose whole state comes back between its polls, since that proves that it would never be done.
-//! One that still looks for input after all of `cpu_budget` is a *relay*, and runs on as under `execution: counted`.
 
 use tidelock_protocol::counted::{Execution, UNFINISHED_COMPUTATION};
 use tidelock_protocol::record::{Event, Record};
 
 use crate::prelude::*;
-use crate::schedule::ThreadContext;
 use crate::supervisor::barrier;
 
 /// A loop that does less than this between its calls doesn't have its host counted, and is only polling.
@@ -20,8 +18,6 @@ const POLLING_WORK: u64 = 400_000;
 pub(super) const LONG_COMPUTATION: Span = Span::from_millis(250);
 /// A `cpu_budget` may have been made small for the sake of real time.
 const MIN_BUDGET: Span = Span::from_millis(4_000);
-/// A relay looks for input at least this often.
-const MAX_ROUND: Span = Span::from_millis(1_000);
 /// How often a host that holds the early end looks whether it still has to.
 const HOLD_PERIOD: Span = Span::from_millis(10);
 const STILL_COMPUTING: &str = "a thread was still computing when the run ended; \
@@ -50,12 +46,9 @@ impl Kernel {
     }
 
     /// The running thread has made a call, which [may have been in vain](crate::schedule::is_vain_poll).
-    pub(super) fn review_computation(&mut self, is_vain: bool, seeks_input: bool) {
+    pub(super) fn review_computation(&mut self, is_vain: bool) {
         if !is_vain || !self.is_in_long_computation() {
             return self.scheduler.end_recurrence();
-        }
-        if seeks_input {
-            self.context().note_empty_poll();
         }
         let affordable = self.context().save_up_for_state();
         if let Some(state) = self.hash_whole_state(affordable) {
@@ -69,25 +62,15 @@ impl Kernel {
         if self.is_in_long_computation() {
             self.hold_early_end();
         }
-        let is_endless = self.budget() < self.context().pace.computed
-            && self.scheduler.get(self.tid()).is_some_and(|context| self.must_finish(context));
+        let budget = self.plan.cpu_budget.max(MIN_BUDGET);
+        let is_endless =
+            self.context().pace.computed > budget && self.setting_of(self.pid()) == Execution::Auto;
         if is_endless {
             let detail = "a thread has computed for all of `cpu_budget`, and has neither slept nor moved new data; \
                           raise that, or give its host `execution: counted`";
             self.stop("EndlessComputation", detail);
         }
         is_endless
-    }
-
-    fn budget(&self) -> Span {
-        self.plan.cpu_budget.max(MIN_BUDGET)
-    }
-
-    /// Whether the rules of this file are for the thread of `context`.
-    fn must_finish(&self, context: &ThreadContext) -> bool {
-        let is_relay =
-            context.pace.computed > self.budget() && context.has_polled_within(MAX_ROUND);
-        !is_relay && self.setting_of(context.pid()) == Execution::Auto
     }
 
     /// Has `stop_after` wait until the host is in no long computation.
@@ -126,7 +109,7 @@ impl Kernel {
             context.pace.computed >= LONG_COMPUTATION
                 && !context.has_recurred_within(LONG_COMPUTATION)
                 && !context.is_suspended()
-                && self.must_finish(context)
+                && self.setting_of(context.pid()) == Execution::Auto
         })?;
         Some((context.pid(), tid))
     }

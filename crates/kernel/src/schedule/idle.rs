@@ -253,14 +253,3 @@ pub fn is_vain_poll(call: &Call, syscall: Option<Sysno>, result: Returned) -> Op
         _ => false,
     })
 }
-
-/// Whether a call asks descriptors for input, as an event loop does.
-pub fn asks_for_input(call: &Call, syscall: Sysno) -> bool {
-    use Sysno::*;
-    match syscall {
-        poll | ppoll => call.arguments[1] as u32 != 0,
-        select | pselect6 => call.arguments[0] as u32 != 0,
-        epoll_wait | epoll_pwait | epoll_pwait2 => true,
-        _ => matches!(syscall, read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4),
-    }
-}

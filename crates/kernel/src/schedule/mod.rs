@@ -31,7 +31,7 @@ pub use context::{Call, ThreadContext};
 pub use counters::Counters;
 pub use current::WatchingFiles;
 pub use detached::DetachedCall;
-pub use idle::{Proof, Quiet, Vain, asks_for_input, is_vain_poll};
+pub use idle::{Proof, Quiet, Vain, is_vain_poll};
 pub use pace::{CALL_COST, CLOCK_READ_COST, is_clock_read};
 pub use spaces::{DeferredWork, Spaces};
 pub use threads::{Scheduler, Step};

@@ -76,8 +76,6 @@ pub struct Work {
     /// 10⁹.
     remainder: u64,
     paid: Span,
-    /// What it had paid when it last looked for input in a long computation, and found none.
-    paid_at_empty_poll: Option<Span>,
     /// It lasts until a call or its own end, however often the thread is seen in between.
     slice: Option<Slice>,
     /// The address of the call that it has yet to make, because it had to pay first.
@@ -114,17 +112,6 @@ impl ThreadContext {
     /// The part of its CPU time that was counted.
     pub(super) fn counted_time(&self) -> Span {
         self.work.as_ref().map_or(Span::ZERO, |work| work.paid)
-    }
-
-    /// The thread has looked for input, and found none.
-    pub fn note_empty_poll(&mut self) {
-        self.work().paid_at_empty_poll = Some(self.counted_time());
-    }
-
-    /// Whether the thread has done less counted work than `time` since then.
-    pub fn has_polled_within(&self, time: Span) -> bool {
-        let before = self.work.as_ref().and_then(|work| work.paid_at_empty_poll);
-        before.is_some_and(|before| self.counted_time() - before < time)
     }
 
     pub(super) fn unpaid_work(&self) -> Span {

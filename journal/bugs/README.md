@@ -217,6 +217,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [diff-prints-equal-lines](diff-prints-equal-lines.md): `diff` showed two equal lines as the difference
 - [direct-read-cached](direct-read-cached.md): The device seemed to hold the pages that a failed sync had lost
 - [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
+- [discarded-error-excuses-exit](discarded-error-excuses-exit.md): An error that went to `/dev/null` excused an exit
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
 - [disguised-instruction](disguised-instruction.md): A disguised instruction in generated code reached the real processor
 - [disguised-line-makes-ready](disguised-line-makes-ready.md): A process that repeated its old line, and would have said the same anew, was taken to be ready
@@ -236,6 +237,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [driver-stays-in-2000](driver-stays-in-2000.md): Driver stays in 2000
 - [dropped-strike-called-struck](dropped-strike-called-struck.md): A strike that the quiet period had dropped counted as struck
 - [dual-stack-overhears-groups](dual-stack-overhears-groups.md): A dual-stack socket heard IPv4 groups that it had not joined
+- [each-worker-reruns-each-failure](each-worker-reruns-each-failure.md): Each worker had each kind of failure run again
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
 - [early-death-taken-for-status](early-death-taken-for-status.md): A worker that died soon after its sign passed
@@ -244,6 +246,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [echoed-complaint-passes](echoed-complaint-passes.md): A subshell's echoed complaint passes
 - [edge-guessed-the-receiver](edge-guessed-the-receiver.md): An edge with a bandwidth handed packets to the wrong host
+- [edge-hides-partition-from-recall](edge-hides-partition-from-recall.md): Queued packets crossed a partition by way of an edge
 - [emptied-bucket-stays-finished](emptied-bucket-stays-finished.md): Seeds stayed finished after their fleet's bucket was emptied
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [empty-grep-fails-client](empty-grep-fails-client.md): A `grep` that matched nothing failed a correct client
@@ -264,6 +267,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [etcd-panic-blamed](etcd-panic-blamed.md): A keeper was blamed for quoting etcd's excused panic
 - [exbibyte-volume-refused](exbibyte-volume-refused.md): A volume of `1Ei` was refused
 - [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
+- [excused-spans-pass-reached](excused-spans-pass-reached.md): Spans that were excused or missed let a bound pass
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
 - [exit-taken-for-launch](exit-taken-for-launch.md): A server's exit with 0 was taken for a launch
@@ -327,6 +331,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [fleet-hunt-ignores-core-time](fleet-hunt-ignores-core-time.md): A hunt on a fleet never ended beside a looping seed
 - [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
 - [folder-kind-stops-a-run](folder-kind-stops-a-run.md): A second `test -d` of a shared folder stopped a run
+- [follow-ignores-ipv6-fragments](follow-ignores-ipv6-fragments.md): `trace follow` didn't see IPv6's fragments
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
 - [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
@@ -421,6 +426,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [home-far-from-its-router](home-far-from-its-router.md): A host lay an ocean away from its own NAT
 - [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
 - [hung-after-restart-passes-liveness](hung-after-restart-passes-liveness.md): A server that hung after its restart passed
+- [hung-command-passes](hung-command-passes.md): A test command that hung passed
 - [hung-disk-spares-reads](hung-disk-spares-reads.md): A hung disk served reads that no cache could have had
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
 - [hung-keeper-not-skipped](hung-keeper-not-skipped.md): `--without` didn't skip a keeper whose disk hung
@@ -476,6 +482,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
 - [ip-block-misses-name-server](ip-block-misses-name-server.md): An `ipBlock` for the name server admitted no lookup
+- [java-catalog-unread](java-catalog-unread.md): Java's catalog wasn't read
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
 - [job-beside-spinner](job-beside-spinner.md): A job passed before its failure if something spun beside it
 - [job-cut-before-deadline](job-cut-before-deadline.md): A Job was failed before its deadline
@@ -483,6 +490,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
 - [job-outlasts-credit](job-outlasts-credit.md): A job of over 20 million polls was taken for a wait
 - [joined-mounts-go-astray](joined-mounts-go-astray.md): A joined service's mounts could land in the first service's files
+- [joined-service-lacks-scenario](joined-service-lacks-scenario.md): A joined service had no `/scenario`
 - [joined-services-cross-networks](joined-services-cross-networks.md): Joined services could talk across `networks`, and pass
 - [joiner-starts-doomed-etcd](joiner-starts-doomed-etcd.md): A keeper started an etcd that was bound to exit
 - [journal-and-definition-stop-repair](journal-and-definition-stop-repair.md): A damaged journal and a damaged definition stopped each other's repair
@@ -579,6 +587,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [linked-upgrade-mixes-builds](linked-upgrade-mixes-builds.md): A version that was linked into place mixed two builds
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
+- [links-differ-by-fstat](links-differ-by-fstat.md): Hard links that are compared only by `fstat` look like two files
 - [listener-stands-in-for-server](listener-stands-in-for-server.md): A helper that listened stood in for the server
 - [live-restore-refuses-inputs](live-restore-refuses-inputs.md): A backup that was restored over running keepers stopped new sweeps
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
@@ -590,6 +599,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [logged-panic-blamed](logged-panic-blamed.md): etcd was blamed for giving up on a full disk
 - [logged-retry-fails-test](logged-retry-fails-test.md): A logged retry failed a marked test
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
+- [lone-message-followed-wrongly](lone-message-followed-wrongly.md): `trace follow` linked two lone messages by their boilerplate
 - [lone-nested-sort-freezes](lone-nested-sort-freezes.md): A counted job with code on its stack almost stood still
 - [long-invalid-instruction](long-invalid-instruction.md): A long invalid instruction raised the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
@@ -598,9 +608,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-panic-hides-disk-error](long-panic-hides-disk-error.md): A long stack hid the error that a panic had named
 - [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
 - [long-read-from-full-keeper](long-read-from-full-keeper.md): A long read from a full keeper never ended
+- [long-stall-restarts-run](long-stall-restarts-run.md): A machine's stall of 400 ms had a run begin again
 - [long-within-passes-reached](long-within-passes-reached.md): `reached: 99%..` passed with one host in ten
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
+- [lost-bet-exhausts-machine](lost-bet-exhausts-machine.md): A lost bet could use up the machine
 - [lost-bet-ran-out-of-memory](lost-bet-ran-out-of-memory.md): A lost bet could end a run as out of memory
 - [lost-build-stalls-sweep](lost-build-stalls-sweep.md): A sweep waited for a build that only it could upload
 - [lost-fragment-blames-receiver](lost-fragment-blames-receiver.md): `trace follow` blamed the receiver for a lost fragment
@@ -613,6 +625,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [many-holes-stop-container](many-holes-stop-container.md): Memory that was given back in many holes still counted
 - [many-mappings-are-quadratic](many-mappings-are-quadratic.md): Calls on a mapped file took time in proportion to all mappings
 - [many-names-never-replay](many-names-never-replay.md): A run with many names fitted its budget, and its replay didn't
+- [many-readers-jam-shelves](many-readers-jam-shelves.md): Hundreds of readers after an election jammed the shelves
 - [many-traces-unseat-keepers](many-traces-unseat-keepers.md): With 400,000 traces the elected keeper kept losing its seat
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-log-unsearched](mapped-log-unsearched.md): A defect passed under a restart policy if its mapped log was renamed, mostly binary or large
@@ -823,6 +836,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-1-outlives-shutdown](process-1-outlives-shutdown.md): Process 1 outlived its shutdown
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
+- [processors-seem-idle](processors-seem-idle.md): `/proc/stat` showed a busy host as idle
+- [progress-omits-stored-seeds](progress-omits-stored-seeds.md): A sweep's progress left out seeds that were stored
 - [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
 - [pull-outlives-import](pull-outlives-import.md): A pull outlived its import
 - [pytest-dot-spoils-line](pytest-dot-spoils-line.md): pytest's dot spoiled a line
@@ -880,6 +895,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [reload-excuses-later-exit](reload-excuses-later-exit.md): A reload excused a server's later failure
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
+- [renamed-closed-run-shown](renamed-closed-run-shown.md): A private copy of a run gave two users two digests
 - [reopened-stdout-freezes](reopened-stdout-freezes.md): A loop that printed to `/dev/stdout` held the clock back
 - [repair-advises-itself](repair-advises-itself.md): A repair advised itself for ever
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
@@ -888,6 +904,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-revives-overruled-failure](repair-revives-overruled-failure.md): A repair brought an overruled failure back
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [repair-waited-for-rounds](repair-waited-for-rounds.md): The repair of many small copies waited for the keepers' rounds
+- [repeated-exception-has-four-signatures](repeated-exception-has-four-signatures.md): One exception that ended many threads had four signatures
 - [replaced-copy-unseen](replaced-copy-unseen.md): A shelf missed a file that was moved over a copy
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
@@ -895,6 +912,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [replay-hides-checkers-failure](replay-hides-checkers-failure.md): The advised replay of a checker's failure showed none
 - [replica-has-services-name](replica-has-services-name.md): A replica had another service's name
 - [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide was not heard
+- [report-before-exec-misfiled](report-before-exec-misfiled.md): A report just before `exec` was filed under the next program
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [report-hides-named-hosts](report-hides-named-hosts.md): The report hid the hosts that a failure names, and called idle connections stopped
 - [report-multiplies-name](report-multiplies-name.md): `report` repeated a forged name for each seed
@@ -920,6 +938,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [retried-spinner-two-digests](retried-spinner-two-digests.md): A retried spinner had a digest for each number of workers
 - [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
 - [returning-journal-deletes-new-store](returning-journal-deletes-new-store.md): A skipped journal's return deleted a store that had been begun again
+- [returning-keeper-undoes-deletion](returning-keeper-undoes-deletion.md): A skipped keeper's return brought back a deleted store
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
@@ -1061,6 +1080,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
 - [slow-poller-never-counted](slow-poller-never-counted.md): A worker that polled seldom froze all hosts
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
+- [slow-spinner-no-result](slow-spinner-no-result.md): A slow loop used up `cpu_budget` on its way to being counted
 - [slow-store-multiplies-writes](slow-store-multiplies-writes.md): A slow link got a write for every shelf
 - [slow-sync-covers-later-writes](slow-sync-covers-later-writes.md): A slow sync also saved what was written while it waited
 - [slow-whole-sync-covers-later-writes](slow-whole-sync-covers-later-writes.md): A slow `sync`, `syncfs` or synchronous write saved later writes
@@ -1336,6 +1356,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [wrong-service-name-resolves](wrong-service-name-resolves.md): Wrong service name resolves
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
+- [x87-undefined-codes](x87-undefined-codes.md): A counted program saw the real x87 unit's undefined condition codes
 - [xfail-without-test](xfail-without-test.md): Xfail without test
 - [yields-to-hung-node](yields-to-hung-node.md): A node went on standing aside for one whose disk hung
 - [zeros-are-not-resident](zeros-are-not-resident.md): Memory that was filled with zeros didn't count as resident

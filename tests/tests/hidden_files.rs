@@ -86,6 +86,37 @@ fn whoever_can_see_that_a_private_entry_misleads_others_gets_no_second_digest() 
     }
 }
 
+#[test]
+fn nothing_that_a_command_writes_beside_a_scenario_has_its_runs_refused() {
+    for umask in ["022", "077"] {
+        let bench = Bench::default();
+        fs::set_permissions(bench.path(""), Permissions::from_mode(0o755)).unwrap();
+        bench.write("s.yaml", alone("/bin/sh", "/scenario/script"));
+        bench.write("script", "ls /scenario; exit 1");
+        bench.write("other.yaml", alone("/bin/false", ""));
+        let tidelock = |arguments: &str| {
+            let mut command = Command::new("sh");
+            command.args(["-c", &format!("umask {umask}; exec \"$0\" {arguments}")]);
+            command.arg(binary("tidelock")).current_dir(bench.path(""));
+            command.env("XDG_STATE_HOME", bench.path(Bench::CACHE));
+            execute(command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)))
+        };
+        tidelock("run s.yaml --out first").expect(1);
+        // Its trials run beside the smallest scenario so far.
+        tidelock("shrink first --tries 2").expect(0);
+        tidelock("sweep s.yaml --seeds 1 --store one --junit one.xml").expect(1);
+        tidelock("sweep other.yaml --seeds 1 --store two").expect(1);
+        tidelock("fetch one --seed 1 --out fetched --bundle bundle").expect(0);
+        tidelock("report first").expect(0);
+        // The first makes the file, and the second replaces it.
+        for store in ["one", "two"] {
+            tidelock(&format!("known add known.yaml {store}")).expect(0).says("1 added");
+        }
+        tidelock("run s.yaml --out last").expect(1);
+        assert_eq!(bench.digest("last"), bench.digest("first"), "umask {umask}");
+    }
+}
+
 /// Runs `s.yaml` as a user who may not open the entries of these `names`.
 fn run_without(bench: &Bench, names: &[&str], out: &str) -> Ended {
     // Root may open anything, unless it gives that up.

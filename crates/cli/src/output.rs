@@ -35,11 +35,16 @@ pub fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>)
         let file = NewFile::create(path).map_err(failed)?;
         buffered(file.as_file(), write)?;
         file.publish().map_err(failed)?;
-        if tidelock_inputs::is_export(path)? {
-            tidelock_untrusted::label::put_on(File::open(path)?);
-        }
-        Ok(())
+        Ok(label_if_hidden(path)?)
     }
+}
+
+/// A file that guests don't see needs a label. If it were private and had none, a run beside it would be refused.
+pub fn label_if_hidden(path: &Path) -> io::Result<()> {
+    if tidelock_inputs::is_export(path)? {
+        tidelock_untrusted::label::put_on(File::open(path)?);
+    }
+    Ok(())
 }
 
 /// Stdout, which makes progress leave the terminal unless it is a file: a pipe may lead to a pager.

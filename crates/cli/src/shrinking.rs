@@ -1,6 +1,7 @@
 //! The steps from a failing run to the stored run of a smaller scenario, for `shrink`, `explain` and `hunt --shrink`.
 
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,10 +12,11 @@ use tidelock_runner::{Finished, MISSED_FAULT, Recipe, cost_of, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_shrink::{Budget, Limits, Search, downsize};
 use tidelock_trace::Run;
+use tidelock_untrusted::Readers;
 
 use crate::error::{Error, Exit, Result};
 use crate::original::scratch_folder;
-use crate::output::{advise, note, require_vacant};
+use crate::output::{advise, label_if_hidden, note, require_vacant};
 use crate::progress::{CoreClock, Progress};
 use crate::provenance;
 use crate::variants::Case;
@@ -102,9 +104,7 @@ impl<'a> Shrinking<'a> {
         let whole = written_out(recipe, run, signature)?;
         let keep = |best: &Variant<'_>, tries| {
             report(best, tries);
-            if let Err(error) =
-                replace(&self.best_file, &best.with_all_time().text(), self.scratch.path())
-            {
+            if let Err(error) = self.save_best(&best.with_all_time().text()) {
                 note(format_args!("warning: can't write {}: {error}", self.best_file.display()));
             }
         };
@@ -123,6 +123,18 @@ impl<'a> Shrinking<'a> {
             }
         })?;
         found.inspect_err(|_| _ = fs::remove_file(&self.best_file))
+    }
+
+    /// Leaves either the old `best_file` or the new one, whenever this process is killed. It is as private as the
+    /// run and no more, since the trials may list its folder, and a file system may have no labels.
+    fn save_best(&self, text: &str) -> io::Result<()> {
+        let mut draft = tempfile::Builder::new()
+            .permissions(PermissionsExt::from_mode(0o666))
+            .tempfile_in(self.scratch.path())?;
+        Readers::of(&self.case.run.folder().metadata()?).confine(draft.as_file())?;
+        draft.write_all(text.as_bytes())?;
+        label_if_hidden(draft.path())?;
+        Ok(draft.persist(&self.best_file).map(drop)?)
     }
 
     /// Returns a run with few hosts that fails alike, if the original has many.
@@ -225,13 +237,6 @@ impl Found {
         };
         Self { shrunk, remarks, stopped_by }
     }
-}
-
-/// Leaves either the old file at `path` or the new one, whenever this process is killed.
-fn replace(path: &Path, text: &str, scratch: &Path) -> io::Result<()> {
-    let mut draft = tempfile::NamedTempFile::new_in(scratch)?;
-    draft.write_all(text.as_bytes())?;
-    Ok(draft.persist(path).map(drop)?)
 }
 
 struct Size<'a>(&'a Variant<'a>);

@@ -1,12 +1,13 @@
-//! `tidelock cluster` on a folder that has been used before.
+//! The folder of `tidelock cluster`.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use tidelock_fleet::Client;
 use tidelock_ledger::{Body, Fact, Ledger};
 use tidelock_tests::fleet::{Fleet, Node, Plan, Process};
-use tidelock_tests::{Bench, binary, eventually, execute};
+use tidelock_tests::{Bench, alone, binary, eventually, execute};
 
 #[test]
 fn a_copy_of_a_running_cluster_is_never_called_ready() {
@@ -48,4 +49,20 @@ fn a_cluster_does_not_wait_for_a_shelf_that_it_does_not_start() {
     });
     eventually("it is ready", || fs::read_to_string(&log).unwrap().contains("ready;"));
     fleet.status().expect(1).says("added");
+}
+
+#[test]
+fn a_scenario_beside_a_cluster_runs_and_does_not_see_it() {
+    let bench = Bench::default();
+    fs::set_permissions(bench.path(""), Permissions::from_mode(0o755)).unwrap();
+    bench.write("s.yaml", alone("/bin/ls", "/scenario"));
+    let log = bench.path(".tidelock-log");
+    bench.tidelock("run s.yaml --out before").expect(0);
+    let _cluster = Process::start_group(binary("tidelock"), &log, |command| {
+        command.args(["cluster", "--workers=0"]).arg(bench.path("cluster"));
+        command.env("XDG_STATE_HOME", bench.path(Bench::CACHE))
+    });
+    eventually("it is ready", || fs::read_to_string(&log).unwrap().contains("ready;"));
+    bench.tidelock("run s.yaml --out after").expect(0);
+    assert_eq!(bench.digest("after"), bench.digest("before"));
 }

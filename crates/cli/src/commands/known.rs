@@ -5,10 +5,10 @@ use std::{fs, io};
 use tidelock_hunt::findings::Unmet;
 use tidelock_hunt::{Known, Sorted, with_entries};
 use tidelock_report::triage::{Finding, Record, Triage};
-use tidelock_untrusted::{Escaped, parent_of};
+use tidelock_untrusted::{Escaped, drafts, parent_of};
 
 use crate::error::{Error, Exit, Result};
-use crate::output::{conclude, write_file};
+use crate::output::{conclude, label_if_hidden, write_file};
 use crate::sweeping::{StoreAddress, known, log_warnings};
 
 /// Keep the file of known failures that `--known` takes
@@ -97,8 +97,9 @@ impl Add {
 /// Leaves either the old text or the new one. The file keeps its mode, and a link to it stays a link.
 fn replace(path: &Path, text: &str) -> io::Result<()> {
     let path = fs::canonicalize(path)?;
-    let mut draft = tempfile::NamedTempFile::new_in(parent_of(&path))?;
+    let mut draft = drafts::file_in(parent_of(&path))?;
     draft.write_all(text.as_bytes())?;
+    label_if_hidden(draft.path())?;
     draft.as_file().set_permissions(path.metadata()?.permissions())?;
     draft.as_file().sync_all()?;
     Ok(draft.persist(&path).map(drop)?)

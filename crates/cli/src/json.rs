@@ -38,6 +38,11 @@ pub fn promise_answer() {
     IS_OWED.store(true, Relaxed);
 }
 
+/// Whether stdout is kept for the command's object.
+pub fn is_owed() -> bool {
+    IS_OWED.load(Relaxed)
+}
+
 /// Prints the command's object, unless an interruption has just printed its own.
 pub fn conclude(exit: Exit, fields: impl Serialize) -> Result<Exit> {
     if IS_OWED.swap(false, Relaxed) {

@@ -127,7 +127,8 @@ pub fn result_of(history: &History) -> Option<&RunResult> {
 pub fn stem_of(sweep: &Sweep) -> String {
     let name = sweep.definition.file_name();
     let stem = Path::new(&name).file_stem().unwrap_or_default().to_string_lossy();
-    stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_")
+    let is_plain = |index, it: char| it.is_ascii_alphanumeric() || index > 0 && ".-".contains(it);
+    stem.char_indices().map(|(index, it)| if is_plain(index, it) { it } else { '_' }).collect()
 }
 
 /// The command that looks into it, if it has a trace.

@@ -1,9 +1,11 @@
 //! Outputs that the user has not named.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 
 use tidelock_tests::imports::with_input;
-use tidelock_tests::{Bench, execute};
+use tidelock_tests::{Bench, alone, execute};
 
 use crate::bench_with;
 
@@ -70,6 +72,24 @@ fn a_default_store_goes_on_only_with_its_own_sweep() {
     bench.tidelock("sweep s.yaml --seeds 1..4 --chaos").expect(2).says("s-sweep.store holds");
     assert_eq!(bench.tidelock("results s-sweep.store").expect(0).stdout.lines().count(), 3);
     bench.tidelock("sweep").expect(2).says("--store");
+}
+
+#[test]
+fn a_fetched_run_is_named_as_by_run() {
+    let bench = Bench::default();
+    bench.write("my-db.v2.yaml", alone("/bin/true", ""));
+    bench.tidelock("run my-db.v2.yaml --seed 1").expect(0).says("my-db.v2-1.run");
+    bench.tidelock("sweep my-db.v2.yaml --seeds 2").expect(0);
+    bench.tidelock("fetch my-db.v2-sweep.store --seed 2").expect(0).says("my-db.v2-2.run");
+}
+
+#[test]
+fn no_store_is_made_for_a_scenario_whose_name_is_no_text() {
+    let (bench, name) = (Bench::default(), OsStr::from_bytes(b"\xff.yaml"));
+    fs::write(bench.path("").join(name), alone("/bin/true", "")).unwrap();
+    let mut sweep = bench.command(["sweep", "--seeds", "1", "--store", "store"]);
+    execute(sweep.arg(name)).expect(2).says("not UTF-8");
+    assert!(!bench.path("store").exists());
 }
 
 #[test]

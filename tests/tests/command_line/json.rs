@@ -217,3 +217,14 @@ fn a_fleet_answers_in_the_same_shapes_and_has_a_default_store_for_each_user() {
     assert_eq!(ask(&fleet, "hunt s.yaml --user bob", 1)["store"], "bob/s-hunt");
     fleet.as_reader("report ann/s-sweep").expect(0).says("wrote s-sweep.html");
 }
+
+#[test]
+fn junit_may_not_share_stdout_with_the_object() {
+    let bench = bench_with("true");
+    for command in ["sweep s.yaml --seeds 1", "hunt s.yaml --runs 1"] {
+        assert_eq!(
+            answer(&bench, &format!("{command} --junit -"), 2)["help"],
+            "give --junit a file"
+        );
+    }
+}

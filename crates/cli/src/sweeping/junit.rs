@@ -16,8 +16,8 @@ use tidelock_untrusted::Escaped;
 
 use super::findings::{self, Unmet};
 use super::tested;
-use crate::error::Result;
-use crate::output;
+use crate::error::{Error, Exit, Result};
+use crate::{json, output};
 
 /// Of a signature's runs, this many get their command spelled out.
 const COMMANDS: usize = 3;
@@ -35,6 +35,10 @@ pub type Runs<'a> = &'a dyn Fn() -> Box<dyn Iterator<Item = Arc<History>> + 'a>;
 impl Junit {
     /// Refuses a bad place before any work is done. An earlier report goes now, so that it can't pass for this one's.
     pub fn make_room(&self) -> Result<()> {
+        if json::is_owed() && self.junit.as_deref().is_some_and(|path| path == "-") {
+            let error = Error::new(Exit::BadInput, "--json and `--junit -` both want stdout");
+            return Err(error.help("give --junit a file"));
+        }
         let Some(path) = self.junit.as_deref().filter(|&path| path != "-") else { return Ok(()) };
         if is_ours(path) {
             fs::remove_file(path)?;

@@ -11,7 +11,7 @@ use tidelock_sweep::{
 };
 
 use super::{StoreAddress, WorkerOptions, default_cache};
-use crate::error::Result;
+use crate::error::{Error, Exit, Result};
 use crate::forking::Forking;
 use crate::output::advise;
 use crate::{default_names, provenance};
@@ -111,6 +111,11 @@ impl SessionOptions {
     }
 
     pub fn propose(&self, scenario: Scenario, choice: Choice) -> Result<Proposal> {
+        // A run's process is told the path in JSON.
+        if scenario.absolute_path().to_str().is_none() {
+            let error = Error::new(Exit::BadInput, "the scenario's name is not UTF-8");
+            return Err(error.help("rename the file"));
+        }
         if self.fleet.is_none() {
             Sweep::make_way_for_store(self.store())?;
         }

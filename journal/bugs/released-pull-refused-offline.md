@@ -11,3 +11,5 @@
 **Test.** `registry.rs`: `what_the_first_release_has_pulled_needs_no_network_and_is_mended_with_one`.
 
 **Cost.** Offline, nothing can show that such an archive is the pinned image.
+
+**Since 0.11.0** such an archive is [refused again](../command-line.md), with the cure, and left as it is. The test is now `what_the_first_release_has_pulled_is_refused_until_it_is_pulled_again`.

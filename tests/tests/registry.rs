@@ -199,10 +199,13 @@ fn what_the_first_release_has_pulled_is_refused_until_it_is_pulled_again() {
     bench.convert_image(&format!(
         "--src-tls-verify=false --src-creds=ann:sesame docker://{name} {archive}"
     ));
+    let stored = || fs::read(bench.path(&archive["docker-archive:".len()..])).unwrap();
+    let as_pulled = stored();
     for pull in ["--pull never", ""] {
         import(&bench, "refused", pull).expect(2).says("once with `--pull missing`");
     }
     import(&bench, "none", "--pull always").expect(2);
+    assert!(stored() == as_pulled, "the scenarios and runs that use the archive still need it");
     registry.log_in(&bench, LOGIN);
     import(&bench, "online", "--pull missing").expect(0);
     assert_eq!(output_after_import(&bench, "mended", "--pull never"), "old\n");

@@ -82,6 +82,9 @@ fn to_give_up_on_a_read_only_disk_passes_only_if_the_error_is_named() {
     let rest = "faults: [{ do: read_only_disk, at: 1s, for: 2s }]";
     let of = |text| Script { rest, ..Script::of(text) }.run();
     of("sleep 2; echo x > file || exit 1").expect(0);
+    of("sleep 2; touch db 2> /dev/null || { echo attempt to write a readonly database; exit 1; }")
+        .expect(0);
+    of("echo attempt to write a readonly database; exit 1").expect(1);
     of("sleep 2; { echo x > file; } 2> /dev/null || { sleep 0.1; echo a record is missing; exit 1; }")
         .expect(1);
 }

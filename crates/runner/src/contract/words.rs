@@ -24,7 +24,7 @@ const DISK_ERRORS: &str = concat!(
     r"(?i)no space left|(not enough|out of|insufficient) (disk )?space|disk (is )?full|StorageFull",
     r"|short write|input/output error|i/o error|\bE(NOSPC|IO)\b|\b(errno|os error)\W{1,3}(5|28)\b",
     r"|\b(operating system error( number)?|f(data)?sync\(\) returned) (5|28|30)\b",
-    r"|read-?only ?file ?system|\bEROFS\b|\b(errno|os error)\W{1,3}30\b",
+    r"|read-?only ?file ?system|write a readonly database|\bEROFS\b|\b(errno|os error)\W{1,3}30\b",
 );
 static DISK_ERROR: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
 

@@ -17,9 +17,10 @@ fn ten_seeds_behind_a_hundred_thousand_get_the_next_job() {
     bench.write("gate", "");
     let worker = rig.worker("one", HOLD);
     for store in ["first", "second", "third"] {
-        let large = "sweep s.yaml --seeds 1..100000 --lease 1h --detach --user ann --store";
+        // Shares go by time, so a rerun of one seed could earn Ann the next job too.
+        let large = "sweep s.yaml --seeds 1..100000 --lease 1h --rerun-percent 0 --detach";
         bench.write("s.yaml", fs::read_to_string(bench.path("s.yaml")).unwrap() + "\n#");
-        end(rig.submit("ann", &format!("{large} {store}"))).expect(0);
+        end(rig.submit("ann", &format!("{large} --user ann --store {store}"))).expect(0);
     }
     eventually("a job is held", || bench.path("held").exists());
     let small = "sweep other.yaml --seeds 1..10 --rerun-percent 0 --user bob --store small";

@@ -689,3 +689,34 @@ Its shelves were far smaller, so it shows that the batches lose nothing, and not
 
 **The faults take the time, and not the last round.** The servers' 39 rounds come one after the other, each with its own waits and three seconds of a whole fleet, and take turns with the stories that break servers.
 They took about 90 s each under that load, and the 13 kinds above about 25 s. So even a quiet machine needs 20 minutes for them. To share the kinds among several fleets would be quicker, but each would have smaller stores and a shorter history, which is a lighter load.
+
+## Every kind, to the verdict
+
+The seeds are those above. These runs were made by the author of that day's fixes to the fleet, on releases, as root, with two or three at a time on 12 cores beside builds and tests. The machine's load was 150 to 300.
+
+| build | seed, seconds, nodes | faults ended, and verdict | recorded | result |
+|---|---|---|---|---|
+| `4fcbed2e` | 9127, 420, 3 | 39 min; stopped in its last round | all 91 kinds | **P158** three times in one episode, by a mistake of the check's. The rules that need no plain runs found nothing else |
+| with [the readers'](bugs/many-readers-jam-shelves.md) and [the deletions'](bugs/returning-keeper-undoes-deletion.md) fixes | 4410, 420, 5 | 41 and 53 min | all 91 kinds; 34,860 fetches, 26,200 plain runs, 36 deletions | **all held;** 65 of 65 planted answers caught |
+| the same | 9127, 420, 3 | 42 and 49 min | all 91 kinds; 31,367 fetches, 22,400 plain runs, 43 deletions | **exit 1:** P32 32 times, and P43 three times |
+| the same | 1, 10, 3 | 2 min | three kinds, to try the changed last round | all held |
+
+**The check's mistake.** `life_revoked` starts a worker on a machine that no cut named. It made a lost beginning again while the check demanded that nobody could, as its log shows. The cuts now name that machine, and the user's.
+
+**The exit with 1.** Within 45 s, 32 of the check's own plain runs exited with 4, which means that the machine gave no result. They use no fleet. **We don't know why,** since the record didn't keep their messages. It does now.
+Other tests were running on the machine just then, and a lack of process ids is our guess. The three P43 are totals that the judge couldn't compare for lack of those runs.
+We made the 32 again and judged a copy of the record with them: all held, and 65 of 65 planted answers were caught. That is a diagnosis, and not the run's verdict.
+
+**Where the time goes.** We had aimed at 25 minutes, and missed that.
+
+| part | minutes | |
+|---|---|---|
+| the rollbacks | 2 | |
+| the servers' 39 rounds | about 25 | They are mostly waits that the seed draws, and each must end with a whole fleet |
+| the stories that break servers, between those | about 12 | Each has `fleet audit` read every copy, which took up to a minute and a half under this load |
+| the last round | 6 to 10 | Its fetches take all processors |
+| the judge | 1 | It took over 10: to choose one false answer, it went through the record once for each knock |
+
+Only fewer stories, or several smaller fleets, would shorten the faults much, and either is a lighter check. An audit that asks for many hashes at once would help, and was not tried.
+
+**Not measured:** whether repair grows with the number of shelves.

@@ -70,4 +70,4 @@ class Commands:
         (seed, *branches), folder = name.split(), self.new_path()
         words = [manner] * bool(manner) + [word for branch in branches for word in ("--branch", branch)]
         event = self.run("run", scenario, "--seed", seed, "--workers", 1, "--out", folder, *words)
-        return {"manner": manner, "name": name, "exit": event["exit"], "run": self.describe(folder)}
+        return {"manner": manner, "name": name, "exit": event["exit"], "err": event["err"][-300:], "run": self.describe(folder)}

@@ -12,7 +12,7 @@ The one rule that ended such a run [passed failing jobs](signal-check-ends-job-e
 A third try, `2dd9042a`, let a thread run on as counted once it had polled for input throughout `cpu_budget`. That gave long runs of such a relay a result. But a polling job that would fail
 after both its budget and the run's end then passed, where it stops by name. That weakens P147, so it was taken out again. Short runs stopped in any case.
 
-**Test.** `a_relay_that_works_between_its_polls_has_a_result` in `past_work.rs`.
+**Test.** `a_relay_that_works_between_its_polls_has_a_result` and `a_job_that_polls_for_input_does_not_pass_by_outlasting_the_budget` in `past_work.rs`.
 
 **Cost.** Such a thread's memory is hashed now and then. Not measured.
 

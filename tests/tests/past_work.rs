@@ -285,6 +285,22 @@ fn a_job_that_polls_between_its_parts_is_waited_for() {
     }
 }
 
+#[test]
+fn a_job_that_polls_for_input_does_not_pass_by_outlasting_the_budget() {
+    let bench = Bench::with_program("scripted_job");
+    for (name, steps, status, words) in
+        [("within", "P965 a", 1, "SIGABRT"), ("beyond", "P1080 a", 3, "EndlessComputation")]
+    {
+        let changes = [
+            ("10s", "1h, stop_after: client"),
+            ("s50000 m", "s50000"),
+            ("peer: {", "peer: { cpu_speed: 50 MHz,"),
+        ];
+        let run = edited(&scenario(&daemon(steps)), &changes);
+        bench.run(&run, name, "").expect(status).says(words);
+    }
+}
+
 /// Nothing tells it from a job that fails after some more rounds.
 #[test]
 fn a_relay_that_counts_its_rounds_passes_only_if_its_host_is_said_to_be_counted() {

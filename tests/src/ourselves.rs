@@ -109,6 +109,8 @@ impl Fuzzer {
                 scenario["chaos"]["may_fail"].as_array_mut().expect("a list").push("router".into());
             }
         }
+        let stays_native =
+            scenario["hosts"]["host"]["processes"][0]["environment"]["STAY_NATIVE"].is_string();
         bench.write("scenario.yaml", scenario.to_string());
         let (features, modes) =
             (one_of_each(FEATURES, &mut random), one_of_each(MODES, &mut random));
@@ -122,7 +124,11 @@ impl Fuzzer {
             }
             let command = format!("run scenario.yaml --out {out} {features} {options}");
             let Ended { code, stderr, .. } = self.tidelock(bench, &command);
-            if code != Some(0) || stderr.contains("began again, because its snapshot") {
+            let has_left_native = stays_native && stderr.contains("is counted from");
+            if code != Some(0)
+                || has_left_native
+                || stderr.contains("began again, because its snapshot")
+            {
                 return Err(format!("`{command}` ended with {code:?}\n{stderr}"));
             }
         }

@@ -11,7 +11,7 @@ use tidelock_tests::ourselves::Fuzzer;
 const SEEDS_PER_TEST: u64 = 20;
 
 fn main() {
-    let seeds = env::var("SEEDS").unwrap_or("1..300".into());
+    let seeds = env::var("SEEDS").unwrap_or("1..360".into());
     let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
     let [first, last] = [first, last].map(|seed| seed.parse::<u64>().expect("a seed"));
     let trials = (first..=last).step_by(SEEDS_PER_TEST as usize).map(|from| {

@@ -15,7 +15,7 @@
 
 **Fix.** The last. An entry counts as private only if somebody may enter its folder and may not open the entry, so a project that is private as a whole is never refused. For one state of the files, all users who get a digest now get the same.
 
-**What is left.** The colleague's guests still see the copy, with a warning, so `chmod 700` changes the digest as a new file would. The old script compared those two states, and so would still fail. Only owners and modes are looked at, and no access control list or security module.
+**What is left.** The colleague's guests still see the copy, with a warning, so `chmod 700` changes the digest as a new file would. `tests/known_bugs/core/renamed-closed-run-shown` compares those two states, and stays open. Only owners and modes are looked at, and no access control list or security module.
 On a file system without labels, a cache inside a listed folder of the scenario's is refused too.
 
 **Test.** `whoever_can_see_that_a_private_entry_misleads_others_gets_no_second_digest` in `hidden_files.rs`.

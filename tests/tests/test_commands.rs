@@ -333,6 +333,15 @@ fn a_command_that_hangs_only_now_and_then_fails_and_a_slow_one_passes() {
 }
 
 #[test]
+fn an_anytime_command_that_takes_minutes_passes() {
+    let slow =
+        Package::empty().with("a", "t/serial_driver_x", "").with("b", "t/anytime_y", "sleep 200");
+    for package in [slow.clone(), slow.with("a", "t/eventually_z", "")] {
+        sweep(&package.import(""), "--seeds 1..6").expect(0).says("t/anytime_y runs to its end");
+    }
+}
+
+#[test]
 fn a_command_goes_down_with_its_container_and_waits_for_it() {
     let asks_own =
         "for try in 1 2 3 4 5 6; do wget -q -O /dev/null http://localhost/always; sleep 0.5; done";

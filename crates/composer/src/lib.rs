@@ -17,7 +17,7 @@ pub const TEST_COMMANDS: &str = "/opt/antithesis/test/v1";
 pub const PATH: &str = "/dev/tidelock/composer";
 /// The composer prints this line when the system is set up. It has drawn nothing by then.
 pub const READY: &str = "the system is set up";
-/// How long a command may go on while nothing else is left to do, before it is taken to hang.
+/// A command may go on for at least this long while nothing else is left to do, before it is taken to hang.
 pub const OVERDUE_MS: u64 = 60_000;
 
 /// An ELF file.

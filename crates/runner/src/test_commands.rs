@@ -39,7 +39,7 @@ impl Tally<'_> {
     fn hang(&self, command: &str, run_end: &RunEnd) -> Option<(Instant, &'static str)> {
         let instant = |at_ms| Instant::ZERO + Span::from_millis(at_ms);
         if let Some(at_ms) = self.overdue_at_ms {
-            let advice = "\n  that could not be decided: it was killed a minute after the drivers and the faults had ended";
+            let advice = "\n  that could not be decided: it had outlasted the drivers and the faults. If it only needs longer, raise `stop_time` and the composer's `duration`";
             return Some((instant(at_ms), advice));
         }
         // `shrink` stops a run just after its failure, amid drivers that have only begun.

@@ -18,6 +18,8 @@ const QUIET_MS: u64 = 1000;
 const READINESS_MS: u64 = 60_000;
 /// After the faults, connections get this long to send again what was lost.
 const SETTLING_MS: u64 = 1000;
+/// An `anytime_` command may run until so many times the `duration` have passed. By default that is three fifths of the run.
+const ANYTIME_DURATIONS: u64 = 3;
 /// What `exec` gives for a command that was interrupted, or has gone down with its container.
 const KILLED: u8 = 128 + 9;
 
@@ -52,6 +54,8 @@ pub struct Conductor<'a> {
     running: Vec<(usize, Order)>,
     awaited: &'a [&'a str],
     began_ns: u64,
+    /// No `anytime_` command is overdue before this time.
+    anytime_until_ms: u64,
     quiet_until_ms: u64,
     has_stopped_faults: bool,
     /// Some driver has not got to its own end, so no `finally_` command may follow.
@@ -59,12 +63,13 @@ pub struct Conductor<'a> {
 }
 
 impl<'a> Conductor<'a> {
-    pub fn new(awaited: &'a [&'a str]) -> Self {
+    pub fn new(awaited: &'a [&'a str], duration_ms: u64) -> Self {
         Self {
             commands: Vec::new(),
             running: Vec::new(),
             awaited,
             began_ns: linux::monotonic_ns(),
+            anytime_until_ms: NEVER.min(duration_ms.saturating_mul(ANYTIME_DURATIONS)),
             quiet_until_ms: 0,
             has_stopped_faults: false,
             has_lost_driver: false,
@@ -250,7 +255,9 @@ impl<'a> Conductor<'a> {
     /// Ends the faults, and then the `anytime_` commands, since a last command may destroy what they look at.
     fn wind_down(&mut self) {
         self.stop_faults();
-        self.wait(self.now_ms() + OVERDUE_MS, |this| this.running.is_empty());
+        self.wait(self.anytime_until_ms.max(self.now_ms() + OVERDUE_MS), |this| {
+            this.running.is_empty()
+        });
         self.log_running(Deed::Overdue, |_| true);
         self.interrupt(|_| true);
     }

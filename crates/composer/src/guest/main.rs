@@ -83,7 +83,7 @@ impl<'a> Settings<'a> {
 }
 
 fn run(settings: &Settings<'_>) {
-    let mut conductor = Conductor::new(&settings.awaited);
+    let mut conductor = Conductor::new(&settings.awaited, settings.duration_ms);
     let timeout = settings.is_optional.then_some(OPTIONAL_SETUP);
     if Order::give_to("ready", settings.signal, timeout.as_slice()).reply().status != 0 {
         say("no `setup_complete` has come");

@@ -349,6 +349,33 @@ fn a_span_that_was_overdue_when_it_was_excused_leaves_reached_undecided() {
 }
 
 #[test]
+fn spans_that_a_steady_workload_has_under_way_at_the_end_are_not_overdue() {
+    let judge = |last: u32| {
+        let source = "for m in $(seq 999); do echo publish m$m; sleep 0.1; done";
+        // A message takes from 0.1 to 0.9 s, so at any time some are older than the median.
+        let peer = |last: u32| {
+            format!(
+                "for m in $(seq {last}); do (sleep 0.$((m % 9 + 1)); echo got m$m) & sleep 0.1; done; sleep 99"
+            )
+        };
+        let process = |script: &str| json!({ "path": "bash", "args": ["-c", script], "expected_final_state": "running" });
+        let slow = "sleep 6; echo got m0; sleep 99";
+        let scenario = json!({
+            "general": { "stop_time": "9.95s" },
+            "hosts": {
+                "source": { "processes": [process(&format!("echo publish m0; {source}"))] },
+                "peer": { "processes": [process(&peer(last)), process(slow)] },
+            },
+            "measures": { "spread": { "from": r"publish (\w+)", "to": r"got (\w+)", "hosts": "peer" } },
+            "checks": [{ "measure": "spread", "reached": "100%.." }],
+        });
+        Bench::default().run(&scenario.to_string(), "run", "")
+    };
+    judge(999).expect(0).says("cut off");
+    judge(80).expect(1).says("spans of spread were overdue");
+}
+
+#[test]
 fn a_percentile_is_undecided_if_spans_were_missed_and_nothing_bounds_those() {
     let both = "sleep 2; echo got a; sleep 11; echo got b";
     let checks = |more: &str| format!("checks: [{{ measure: spread, p99: ..2s }}, {more}]");

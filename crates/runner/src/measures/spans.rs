@@ -14,6 +14,9 @@ use tidelock_trace::Tally;
 use super::downtime::Downtime;
 use super::host::{HostFindings, Mark};
 
+/// A sample of more than so many times the median says nothing of how long a span usually takes.
+const OUTLIER_FACTOR: f64 = 10.0;
+
 /// The first line that began each span, and its host.
 type Origins<'a> = BTreeMap<&'a [u8], (Instant, HostId)>;
 
@@ -43,7 +46,7 @@ pub struct Doubts {
     /// No span had all of its `within` before the run ended, so none could be missed.
     pub is_run_too_short: bool,
     /// How many had been open for longer than the slowest sample, while their host was up and the run went on. With no
-    /// `within` that sample is what excuses them, so the median counts.
+    /// `within` that sample is what excuses them, so [outliers](OUTLIER_FACTOR) don't count.
     pub overdue: u64,
     pub has_missed: bool,
 }
@@ -77,10 +80,12 @@ pub fn pair(
     let Pairing { samples, mut tally, first_deadline, .. } = pairing;
     let mut sorted = samples.clone();
     sorted.sort_by(f64::total_cmp);
-    let last = sorted.len().saturating_sub(1);
-    let [median, longest] = [last / 2, last]
-        .map(|rank| Span::from_nanos(sorted.get(rank).map_or(0, |&sample| sample as u64)));
-    let (allowed, usual) = rules.within.map_or((longest, median), |within| (within, longest));
+    let median = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let [typical, longest] = [median * OUTLIER_FACTOR, f64::INFINITY].map(|limit| {
+        let slowest = sorted.iter().rfind(|&&sample| sample <= limit);
+        Span::from_nanos(slowest.map_or(0, |&sample| sample as u64))
+    });
+    let (allowed, usual) = rules.within.map_or((longest, typical), |within| (within, longest));
     let mut overdue = 0;
     for (downtime, Remainder { open, interrupted, seen }) in remainders {
         let unseen = origins.iter().filter(|(id, _)| !seen.contains(*id)).map(|(_, first)| first.0);

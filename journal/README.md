@@ -191,6 +191,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The book](book.md): testing what the pages say.
 - [An independent test of the manual](manual.md): 37 verdicts that a new reader predicted, and the two misses.
 - [An independent test of the engine](testing-the-engine.md): no second digest, one lost failure, and two fuzzers that had left native execution.
+- [An independent test of the verdicts](verdicts-tried.md): two needless questions that the last fixes had brought, and three public packages again.
 - [Measures](measures.md): what is kept of them, and which hosts are excused.
 - [Comparisons](comparisons.md): a test that holds with few seeds and many figures.
 - [Lines that are never flushed](unflushed-lines.md): why no rule replaces the knowledge of two buffers.

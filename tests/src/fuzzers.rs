@@ -2,6 +2,7 @@
 //! the number of cases that it has tried.
 
 use std::fs;
+use std::ops::RangeInclusive;
 
 use crate::{Bench, root};
 
@@ -47,6 +48,19 @@ pub fn with_mutated_calls(guest: &str, seed: u32, cases: u64) -> Bench {
         bench,
         &format!("path: ./{guest}, environment: {{ MUTATE_CALLS: {seed} {cases} }}, {READY}"),
     )
+}
+
+/// Random series of requests to netlink, each followed by damaged copies. This one prints nothing.
+pub fn damaged_netlink(seeds: RangeInclusive<u64>) -> Bench {
+    let (bench, (first, last)) = (Bench::default(), seeds.into_inner());
+    let program = fs::read(root().join("tests/programs/routes/random_netlink.py"));
+    bench.write("program.py", program.expect("the fuzzer's source"));
+    let process =
+        format!("{{ path: /usr/bin/python3, args: /scenario/program.py {first} {last} --damage }}");
+    let host = format!("{{ user: root, absent: ['sendmsg:*'], processes: [{process}] }}");
+    let scenario = format!("{{ general: {{ stop_time: 1h }}, hosts: {{ host: {host} }} }}");
+    bench.write("scenario.yaml", scenario);
+    bench
 }
 
 /// Where we lack something, the guest goes on to its next case. The power fails at the very end, so

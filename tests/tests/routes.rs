@@ -1,7 +1,7 @@
 //! Routers, tunnels and routing daemons. `routes_on_linux.rs` compares the details with Linux.
 
 use serde_json::Value;
-use tidelock_tests::{Bench, root};
+use tidelock_tests::{Bench, fuzzers};
 
 /// Runs `rest` of a scenario whose hosts are all root's, and whose `script.sh` is this. The run must keep the link
 /// promises, and be the same in lockstep.
@@ -171,16 +171,5 @@ done",
 
 #[test]
 fn no_damaged_request_of_netlink_breaks_the_kernel() {
-    let bench = Bench::default();
-    bench.write(
-        "program.py",
-        std::fs::read(root().join("tests/programs/routes/random_netlink.py")).unwrap(),
-    );
-    let last = std::env::var("NETLINK_SEEDS").unwrap_or("60".into());
-    let process =
-        format!("{{ path: /usr/bin/python3, args: /scenario/program.py 1 {last} --damage }}");
-    let host = format!("{{ user: root, absent: ['sendmsg:*'], processes: [{process}] }}");
-    bench
-        .run(&format!("{{ general: {{ stop_time: 1h }}, hosts: {{ host: {host} }} }}"), "run", "")
-        .expect(0);
+    fuzzers::damaged_netlink(1..=60).tidelock("run scenario.yaml --out run").expect(0);
 }

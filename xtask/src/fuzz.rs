@@ -17,7 +17,7 @@ use crate::setup::run_cargo;
 const PACKAGES: &str = "-p tidelock -p tidelock-consistency -p tidelock-inputs -p tidelock-kernel -p tidelock-net \
                         -p tidelock-patch -p tidelock-protocol -p tidelock-scenario -p tidelock-trace \
                         -p tidelock-translate -p tidelock-compose";
-const PROPERTIES: [&str; 26] = [
+const PROPERTIES: [&str; 31] = [
     "supervisor::lines::tests::any_cutting_of_the_writes_gives_the_same_reports",
     "supervisor::lines::sieve::it_finds_what_a_search_for_each_needle_finds",
     "fuzz::programs::a_damaged_program_is_refused_or_loaded",
@@ -27,6 +27,11 @@ const PROPERTIES: [&str; 26] = [
     "hostile::no_segment_breaks_a_connection_in_use",
     "hostile::no_bytes_break_a_stack",
     "dns::a_damaged_query_gets_an_answer_or_silence",
+    "nats::no_request_for_a_port_makes_a_nat_panic",
+    "tunnels::no_packet_in_a_tunnel_breaks_a_router",
+    "env_file::tests::no_text_causes_a_panic",
+    "variables::tests::no_text_causes_a_panic",
+    "placeholders::any_text_can_be_escaped",
     "robustness::any_text",
     "robustness::a_damaged_scenario_and_graph",
     "robustness::a_damaged_sample",
@@ -52,6 +57,8 @@ const KERNEL_CALLS: (&str, u64) =
 const CASES_A_PAIR_OF_RUNS: u64 = 50;
 /// A forgery is given to several commands, each a process, so it counts as this many cases.
 const CASES_PER_FORGERY: u64 = 100;
+/// A series has dozens of requests, each with damaged copies.
+const CASES_PER_NETLINK_SERIES: u64 = 200;
 const SHARES: u64 = 8;
 /// A share that takes longer has hung.
 const PATIENCE: &str = "30m";
@@ -74,7 +81,7 @@ impl Fuzz {
             |name: &&str| self.only.is_empty() || self.only.iter().any(|it| name.contains(it));
         let targets = ["call_mutator", "random_calls", "random_programs", "ourselves", "readers"]
             .into_iter()
-            .chain([EVERY_BYTE.name, LINK_AUDIT.name, KERNEL_CALLS.0])
+            .chain(["netlink", EVERY_BYTE.name, LINK_AUDIT.name, KERNEL_CALLS.0])
             .chain(PROPERTIES);
         let mut failures = 0;
         println!("| target | cases | failed shares | time |\n|---|---|---|---|");
@@ -92,6 +99,7 @@ impl Fuzz {
                     in_guest(fuzzers::random(target, fastrand::u32(..), cases))
                 }
                 "ourselves" => against_ourselves(cases.div_ceil(CASES_A_PAIR_OF_RUNS)),
+                "netlink" => netlink(cases.div_ceil(CASES_PER_NETLINK_SERIES)),
                 "every_byte" => on_networks(&EVERY_BYTE, cases),
                 "link_audit" => on_networks(&LINK_AUDIT, cases),
                 "readers" => readers(cases.div_ceil(CASES_PER_FORGERY)),
@@ -166,12 +174,21 @@ fn readers(cases: u64) -> Result<u64> {
     Ok(cases)
 }
 
-fn in_guest(bench: Bench) -> Result<u64> {
+fn netlink(series: u64) -> Result<u64> {
+    let first = u64::from(fastrand::u32(..));
+    simulate(fuzzers::damaged_netlink(first..=first + series - 1)).map(|_| series)
+}
+
+fn simulate(bench: Bench) -> Result<Bench> {
     let mut run = Command::new(checked_tidelock());
     run.args(["run", "scenario.yaml", "--out", "run"]).current_dir(bench.path(""));
     let Ended { code, stderr, .. } = execute_patiently(&run);
     ensure!(code == Some(0), "{code:?}, with the scenario in {}\n{stderr}", bench.keep().display());
-    let said = bench.output("run", "host", "stdout");
+    Ok(bench)
+}
+
+fn in_guest(bench: Bench) -> Result<u64> {
+    let said = simulate(bench)?.output("run", "host", "stdout");
     said.split(' ').next().and_then(|count| count.parse().ok()).context(said)
 }
 

@@ -132,6 +132,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [collect-takes-hunt-for-sweep](collect-takes-hunt-for-sweep.md): `collect` could take a hunt's damaged batch for a sweep's
 - [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
 - [coloured-line-passes](coloured-line-passes.md): A coloured line escaped `must_not_print`
+- [command-line-corners](command-line-corners.md): Three corners of the command line
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [common-line-strikes-many-picks](common-line-strikes-many-picks.md): One pick struck several hosts that printed a line together
 - [compose-files-refused](compose-files-refused.md): Compose files refused
@@ -738,6 +739,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [own-address-goes-stale](own-address-goes-stale.md): A moved host's server was started with the old address
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
 - [own-folder-bars-resume](own-folder-bars-resume.md): A sweep's own folder kept it from going on
+- [own-private-files-refuse-runs](own-private-files-refuse-runs.md): Tidelock's own private files had the runs beside them refused
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
 - [own-secret-makes-bind-shared](own-secret-makes-bind-shared.md): A service shared its bind with its own secret
 - [own-secret-misses-write](own-secret-misses-write.md): A service's secret missed what it wrote through a bind
@@ -1118,6 +1120,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
 - [spool-outlives-power-cut](spool-outlives-power-cut.md): A spooled report was taken for an old copy after a power cut
 - [spooled-report-passes](spooled-report-passes.md): The control that masks old frames excused new reports
+- [sqlite-names-a-read-only-disk](sqlite-names-a-read-only-disk.md): A program was blamed for giving up on a read-only disk in SQLite's words
 - [stack-ends-at-a-gibibyte](stack-ends-at-a-gibibyte.md): The main stack ended at 1 GiB, whatever its limit
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched

@@ -1075,6 +1075,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [simulated-test-passes-unrun](simulated-test-passes-unrun.md): A test could pass in pytest without having run as it was asked to
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [skippable-frame-refused](skippable-frame-refused.md): Skippable frame refused
+- [slow-anytime-is-asked-about](slow-anytime-is-asked-about.md): A slow `anytime_` command was taken to hang
 - [slow-disk-copy-hangs](slow-disk-copy-hangs.md): A copy between two slow files never returned
 - [slow-disk-wakes-all](slow-disk-wakes-all.md): Under `slow_disk`, each finished sync woke every waiter
 - [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
@@ -1148,6 +1149,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [status-whole-beyond-1000-copies](status-whole-beyond-1000-copies.md): A large fleet was called whole after a blob had vanished
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
+- [steady-workload-is-overdue](steady-workload-is-overdue.md): A steady workload left `reached` undecided
 - [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
 - [step-into-patch](step-into-patch.md): A debugger's replay didn't stop at a step into a patch
 - [step-unlike-translation](step-unlike-translation.md): The watchdog's step did something else than the translation

@@ -720,3 +720,59 @@ We made the 32 again and judged a copy of the record with them: all held, and 65
 Only fewer stories, or several smaller fleets, would shorten the faults much, and either is a lighter check. An audit that asks for many hashes at once would help, and was not tried.
 
 **Not measured:** whether repair grows with the number of shelves.
+
+## An independent check of 0.11.0
+
+A tester who wrote none of Tidelock made this list from the project's brief, its interface and the manual, and wrote a recorder and a checker that share no code with the other two checks. They are not kept here.
+The build was a release of `ca711e91`. **No result was lost, changed, split or merged. A hunt can wait for ever, and the manual promises two reruns that aren't made.**
+
+| | promise | result |
+|---|---|---|
+| 1 | A run that anybody was shown as finished stays so, with its digest, for every later command | held |
+| 2 | Its digest, verdict, hosts' files and packets are those of a plain run on other worker counts | held |
+| 3 | A run is listed once, and only if it was asked for. None is lost, set aside or nondeterministic | held |
+| 4 | A fetch leaves a whole run that verifies, or nothing. One shelf may be away | held |
+| 5 | No packet beats its latency, and no link its bandwidth in any millisecond | held; the fullest window was exactly full |
+| 6 | An unsupported syscall stops the run by name, and the guest goes no further | held |
+| 7 | The first seed, the first failure and, if packed or forked, the lowest seed of each kind of failure are run again | 154 of 155; see below |
+| 8 | A deleted store stays deleted, its name can be used again, and kept stores stay whole | held |
+| 9 | Exit statuses agree with the results and with `--json` | held |
+| 10 | Once the faults end, every command ends and the fleet becomes whole | held under these faults; **broken** with two hunts on one store |
+| 11 | A screened seed passes in a plain run | held |
+| 12 | `verify` names only real damage | held |
+
+**Method.** Three keepers, three shelves and five workers ran on loopback, with their own process ids, on 20 shared cores at a load of over 200. Five users kept submitting: two overlapping plain sweeps of one store,
+forked, packed and screened sweeps, and hunts with forks or branches. A sixth swept and deleted. Four readers called `results`, `fetch`, `verify` and `fleet stores`, one of them without receipts.
+The scenario has nine hosts, TCP and UDP, and links of 1 Mbit to 1 Gbit. A guest prints a number that decides whether it passes, fails in one of three ways or calls `userfaultfd`, so the checker knows each verdict by itself.
+
+For seven minutes, keepers were killed, paused, emptied or given an old backup, the elected one too, and all were killed at once. Shelves were killed, two at once too, paused for up to 40 s, or emptied. Workers were killed, paused beyond
+their lease, terminated or had their caches taken, and submitters were killed, paused or interrupted. Then all servers were killed, and one keeper came back empty. Every kept run was fetched, and a twelfth of them again with each shelf away.
+Plain runs were unpacked, on 2, 3 or 5 workers, and one in seven in strict lockstep. The two seeds were chosen beforehand, and each ran once.
+
+| seed | 1611 | 2207 |
+|---|---|---|
+| workers with `--pack` | 5 | 2 |
+| faults of keepers, shelves, workers and submitters | 21, 22, 60, 48 | 22, 23, 58, 51 |
+| stores kept and deleted | 20, 4 | 23, 7 |
+| finished runs | 1,608 | 1,863 |
+| listings, and their lines | 569; 46,023 | 546; 40,793 |
+| runs fetched, and their packets | 2,167; 2.1 million | 2,380; 2.3 million |
+| plain runs | 1,475 | 1,557 |
+| planted false answers caught | 32 of 32 | 32 of 32 |
+
+**A hunt waits for ever.** A reader had suspected this, and it showed at the first try on a fleet. One hunt has begun, with `--fork-at`. A second, with lower seeds and `--end-with-submitter`, stores a failure and is killed before its rerun.
+The first then gets all its 24 results, but counts 21, and waited beside idle workers until we killed it after 150 s. The same command then ended in 10 s. It also ends with no second hunt, and did in one try in a folder.
+The dispatcher weighs a wish for a rerun against its order, finds it covered, and drops it. A hunt's submitter weighs it against the whole store, and `cover_of` stops at the first lower wish, which is the dead hunt's.
+
+**Two reruns are not made.** Neither changes a result.
+
+- Two sweeps of one store had the seeds 100..166 and 133..200. The store's first failure, 101, was run again, but not 145, the first of the second command. By our reading, a worker remembers one first failure for a store, and not for each order.
+- A submitter's `--pack` doesn't reach a fleet's workers. Unless they have it too, they don't pack, and so don't rerun each kind of failure. A rehearsal showed this, so only seed 1611 demands those reruns of packed sweeps.
+
+**The check's own mistakes.** Neither record was judged clean by the checker alone.
+
+- It took any exit of `verify` with 1 for a breach. All five named only copies on a shelf that had just been emptied. The rule was mended while the faults ran, and still flags one, whose list ends with `and 4 more`.
+- In each run, one paused submitter died of `SIGHUP`. Both did within 7 ms, in separate namespaces, as the shell that had started the recorders ended, so we blame that. Both sweeps were resumed.
+- The rehearsal expected `verify` to answer with a shelf away. It may exit with 4, so that step fetches instead.
+
+**Not checked:** power cuts, cut links, full or rotting disks, a rollback of every keeper, five keepers, buckets, checkers, revocation, upgrades, other machines, and any large scenario. Sixteen runs of a deleted store had no plain run to compare with.

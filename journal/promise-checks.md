@@ -737,7 +737,7 @@ The build was a release of `ca711e91`. **No result was lost, changed, split or m
 | 7 | The first seed, the first failure and, if packed or forked, the lowest seed of each kind of failure are run again | 154 of 155; see below |
 | 8 | A deleted store stays deleted, its name can be used again, and kept stores stay whole | held |
 | 9 | Exit statuses agree with the results and with `--json` | held |
-| 10 | Once the faults end, every command ends and the fleet becomes whole | held under these faults; **broken** with two hunts on one store |
+| 10 | Once the faults end, every command ends and the fleet becomes whole | held under these faults; **broken** with two hunts on one store, and [mended since](bugs/hunt-waits-for-dead-hunts-rerun.md) |
 | 11 | A screened seed passes in a plain run | held |
 | 12 | `verify` names only real damage | held |
 

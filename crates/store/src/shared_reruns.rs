@@ -43,6 +43,18 @@ impl Survey {
         let failures = history.results().flat_map(|result| &result.failures);
         failures.map(cover_for).min().unwrap_or(Cover::Lacking)
     }
+
+    /// Whether lower runs that are `followed` have had reruns for all the failures of `history`. A hunt follows the
+    /// runs of other orders too, and the reruns that those promise may never come.
+    pub fn is_covered(
+        &self,
+        history: &History,
+        policy: &Policy,
+        is_followed: impl Fn(&RunName) -> bool,
+    ) -> bool {
+        let has_had_rerun = |run: &RunName| is_followed(run) && self.history(run).was_rerun();
+        self.cover_of(history, policy, has_had_rerun) == Cover::Made
+    }
 }
 
 fn cover_by(other: &History, failure: &String, policy: &Policy) -> Option<Cover> {
@@ -109,6 +121,19 @@ mod tests {
         assert_eq!(covers(&survey, policy, 1), [Lacking, Made, Lacking, Promised]);
         assert_eq!(covers(&survey, policy, 2), [Lacking, Lacking, Lacking, Promised]);
         assert_eq!(covers(&survey, Policy { rerun_percent: 100.0, ..policy }, 1), [Lacking; 4]);
+    }
+
+    #[test]
+    fn a_rerun_that_is_made_covers_though_a_lower_one_never_comes() {
+        let (mut survey, policy) = (survey(), Policy::default());
+        let is_covered = |survey: &Survey, seed: u64| {
+            survey.is_covered(&survey.history(&seed.into()), &policy, |_| true)
+        };
+        add(&mut survey, 5, ran("a", false));
+        survey.add_trace(5.into(), Hash::of(b""), DIGEST, 1);
+        assert!(!is_covered(&survey, 5));
+        add(&mut survey, 2, ran("a", true));
+        assert_eq!([1, 3, 5].map(|seed| is_covered(&survey, seed)), [false, false, true]);
     }
 
     #[test]

@@ -1,8 +1,6 @@
 //! The runs that a submitter has made again, beyond the sample: its first, its first failure, and those that
 //! checkers may have failed only because their machine was sick.
 
-use tidelock_store::shared_reruns::Cover;
-
 use super::Submitter;
 use crate::attempt::{Entry, Event};
 use crate::{Error, History, Policy, Result, RunName};
@@ -31,7 +29,7 @@ impl Submitter {
     /// Whether the run lacks only a rerun, and lower runs with its failures have had theirs.
     pub(super) fn is_covered(&self, history: &History, policy: &Policy) -> bool {
         let survey = &self.feed.fold.lock().survey;
-        survey.cover_of(history, policy, |run| self.follows(run)) == Cover::Made
+        survey.is_covered(history, policy, |run| self.follows(run))
     }
 
     /// Returns the runs that may have been [covered](Self::is_covered) by the news of `runs`.

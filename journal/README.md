@@ -70,6 +70,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Keeping equal pages once](equal-pages.md): merging the equal memory of thousands of hosts, and giving free pages back.
 - [Sweeping a large network on a small machine](parking-between-turns.md): workers that park pages, snapshots that are restored as parked pages, and a dictionary that was not taken.
 - [Where the time goes](where-the-time-goes.md): the main job at full size on one machine, beside its limit, and what stands in the way.
+- [Against `2d8b375` and Shadow](against-2d8b375.md): the main job, 3,900 Tors and other real networks, three times each.
 - [A large Tor network](large-tor.md): thousands of real relays and clients, and what took their memory.
 - [Thousands of real programs](many-programs.md): locks of Linux, starting hosts, and Tor, Go, Node.js and Python beside Shadow.
 - [What Tor pays beside its own work](tors-overhead.md): a profile, one page in doubt, what takes Node.js's memory, and a sweep through a small fleet.

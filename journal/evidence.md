@@ -100,4 +100,4 @@ Where we differ from Shadow 3.3:
 
 ## Speed beside Shadow
 
-[The manual's figures](../docs/comparison.md#shadow) were measured at `5da14ae`.
+[The first figures](against-2d8b375.md#shadow-without-its-traps) were measured at `5da14ae`.

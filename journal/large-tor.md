@@ -6,6 +6,8 @@ fetches 289 kB through an exit and checks it, within 240 simulated seconds. It w
 The network is lighter than Tor's defaults in two ways: only guards serve the directory, and Conflux is off. At first it said `execution: native`, because `auto` counted 8 of 33 relays
 and authorities for making an RSA key.
 
+[Later figures](against-2d8b375.md#3900-tors), in turn with `2d8b375`, are better.
+
 ## The full size, at `13c67750`
 
 This is `examples/tor/resize 900 3000` with default settings and an empty cache, in a release whose shim's profile was stale. The machine was a virtual AMD EPYC of 32 processors and 128 GiB, with nothing else on it.

@@ -448,6 +448,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [hunt-passes-hung-seed](hunt-passes-hung-seed.md): A hunt passes over a seed that hangs
 - [hunt-passes-unmet-sometimes](hunt-passes-unmet-sometimes.md): A hunt passed though no run met a `sometimes` assertion
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
+- [hunt-waits-for-dead-hunts-rerun](hunt-waits-for-dead-hunts-rerun.md): A hunt waited for ever for the rerun of a hunt that had died
 - [idle-fault-called-struck](idle-fault-called-struck.md): Faults that met nothing counted as struck
 - [idle-network-fault-called-struck](idle-network-fault-called-struck.md): Faults of the network counted as struck though no packet met them
 - [idle-service-refused](idle-service-refused.md): A service with no replicas was refused

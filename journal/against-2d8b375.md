@@ -36,7 +36,7 @@ These are default sweeps of `bench/clusters`, with new seeds in each round. Each
 | etcd | 64 | 11.2, 13.5, 7.5 | 113, 176, 81 | 5.8, 4.5, 5.1 | 55, 59, 52 | 4.2, 4.3, 4.6 | 40, 49, 47 | 0.46, 0.38 | 0.6, with no fork: met |
 
 Chaos draws other faults in the new build, so a part of each gain is from cheaper seeds. RabbitMQ was not timed.
-Every exact seed of the new build passed. One of etcd's failed under `2d8b375`, and replayed identically. One forked seed of ZooKeeper failed in each of the first two rounds, and we kept neither.
+Every exact seed of the new build passed. One of etcd's failed under `2d8b375`, and replayed identically. One forked seed of ZooKeeper failed in each of the first two rounds. We made the first round's again on another machine: in seed 111 a server can't load its database after a fault, and the replay is identical.
 
 ### Single runs
 

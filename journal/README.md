@@ -162,6 +162,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Untrusted input](untrusted-input.md): runs, bundles and stores that come from a stranger.
 - [Bad input, a second time](bad-input.md): fuzzing again, and counting the lines that it reaches.
 - [Trials by hand](evidence.md): replays across vendors, a sweep at full size, the fuzzers' counts, and TCP beside Linux's.
+- [The last check of 0.11.0](last-check.md): the stall, a fresh clone, the soak and the fuzzers.
 - [Checks of the promises](promise-checks.md): every run of the fleet under faults, and each promise that it broke.
 - [Which promises held at `b49ecbf`](promises-at-b49ecbf.md): what the first check showed of each line of the list.
 - [Tests that had come to demand less](restored-tests.md): how each was restored or replaced.

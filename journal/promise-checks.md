@@ -776,3 +776,20 @@ The dispatcher weighs a wish for a rerun against its order, finds it covered, an
 - The rehearsal expected `verify` to answer with a shelf away. It may exit with 4, so that step fetches instead.
 
 **Not checked:** power cuts, cut links, full or rotting disks, a rollback of every keeper, five keepers, buckets, checkers, revocation, upgrades, other machines, and any large scenario. Sixteen runs of a deleted store had no plain run to compare with.
+
+## The project's own check of 0.11.0
+
+Both chosen seeds ran once, side by side, on the release of `ca711e91`, with all 91 kinds. They shared 12 cores, and CI, the soak and the fuzzers had the others, at a load of 130 to 230.
+
+| seed, seconds, nodes | verdict after | recorded | result |
+|---|---|---|---|
+| 9127, 420, 3 | 52 min | 38,302 fetches, 28,200 plain runs, 44 deletions | **exit 1:** P32 seven times, and P43 twice |
+| 4410, 420, 5 | 48 min | 34,311 fetches, 26,000 plain runs, 37 deletions | **exit 1:** P32 13 times, and P43 eight times |
+
+Each P32 is a plain run of the check's own, which uses no fleet, that gave no result: `a program keeps walking through the folder around its copies`. All twenty fell within the same few seconds, in the two checks' separate folders.
+So something outside both walked the temporary folder, and we didn't find what. That is probably also what struck the earlier run of seed 9127. To give no result there is [as designed](bugs/walker-hides-unpinned-folder.md).
+Each P43 is a sweep whose totals the judge couldn't compare for lack of those runs. No other rule was broken, and the judge caught 64 of 65 planted answers in each record.
+
+We made the twenty again, and judged copies of the records with them: all held in both, and 65 of 65 planted answers were caught. That is a diagnosis, and not the runs' verdict.
+
+Neither run was repeated, so **the check has passed with all kinds once, on five keepers and an earlier build, and never on three.** Next time give `TMPDIR` a file system that nothing else visits.

@@ -27,7 +27,7 @@ use self::value::Value;
 use crate::{Error, Manifest, Result};
 
 /// The format that this build writes.
-pub const FORMAT: u64 = 11;
+pub const FORMAT: u64 = 12;
 /// The checksums of this format hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
 
@@ -43,7 +43,7 @@ pub(crate) struct OldFormat {
     upgrade: fn(&mut Value<'_>),
 }
 
-static OLD_FORMATS: [OldFormat; 8] = [
+static OLD_FORMATS: [OldFormat; 9] = [
     OldFormat {
         number: 3,
         release: ("0.1.0+7f01fb6bf3b8", "b49ecbf"),
@@ -98,6 +98,13 @@ static OLD_FORMATS: [OldFormat; 8] = [
         release: ("0.1.0+feede853bde2", "9687e2f"),
         protocol: "",
         types: LazyLock::new(|| types(include_str!("10.json"))),
+        upgrade: |_| {},
+    },
+    OldFormat {
+        number: 11,
+        release: ("0.11.0+aa1df9c617e4", "ffa67d1c"),
+        protocol: "",
+        types: LazyLock::new(|| types(include_str!("11.json"))),
         upgrade: |_| {},
     },
 ];

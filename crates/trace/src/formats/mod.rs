@@ -102,7 +102,7 @@ static OLD_FORMATS: [OldFormat; 9] = [
     },
     OldFormat {
         number: 11,
-        release: ("0.11.0+aa1df9c617e4", "ffa67d1c"),
+        release: ("0.11.0+6963e3ddcab8", "ffa67d1c"),
         protocol: "",
         types: LazyLock::new(|| types(include_str!("11.json"))),
         upgrade: |_| {},

@@ -95,6 +95,13 @@ pub struct Ended {
 }
 
 impl Ended {
+    /// Returns the first line that the page has written to Chromium's console. Chromium's own pages log too, as when the machine is slow.
+    pub fn page_complaint(&self) -> Option<&str> {
+        self.stderr
+            .lines()
+            .find(|line| line.contains(":CONSOLE") && !line.contains("source: chrome://"))
+    }
+
     #[track_caller]
     pub fn expect(self, code: i32) -> Self {
         assert_eq!(self.code, Some(code), "\n{}{}", self.stdout, self.stderr);

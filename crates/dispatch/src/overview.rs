@@ -160,13 +160,17 @@ impl Dispatcher {
     ) -> Option<OrderStatus> {
         let agenda = &self.agendas[&sweep];
         let (lane, is_repair) = (&agenda.lanes[&order], order == REPAIRS);
-        let running = leases.iter().flat_map(|lease| lease.assignment.job.runs());
-        let running =
-            BTreeSet::from_iter(running.filter(|run| is_repair || lane.includes(run))).len();
+        // A run whose lease has lapsed is queued again, and stays so if its worker comes back.
+        // So each run counts once, in the first of these states that it has.
+        let leased = leases.iter().flat_map(|lease| lease.assignment.job.runs());
+        let mut taken = BTreeSet::from_iter(leased.filter(|run| is_repair || lane.includes(run)));
+        let running = taken.len();
         let stuck = agenda.waiting.iter().chain(agenda.postponed.keys());
-        let waiting = stuck.filter(|run| lane.includes(run)).count();
-        let queued = count_distinct(lane.queued_spans().collect());
-        let (left, is_known) = (running + queued + waiting, lane.state == LaneState::Open);
+        taken.extend(stuck.filter(|run| lane.includes(run)));
+        let waiting = taken.len() - running;
+        let left =
+            count_distinct(taken.iter().map(|&run| (run, 0)).chain(lane.queued_spans()).collect());
+        let (queued, is_known) = (left - taken.len(), lane.state == LaneState::Open);
         if left == 0 && (is_known || is_repair) {
             return None;
         }

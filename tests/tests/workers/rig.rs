@@ -82,6 +82,12 @@ impl Rig {
         self.submit("sweep", &format!("{SWEEP} {arguments}"))
     }
 
+    /// Returns once no worker has a job. A worker that came within a dead one's lease would get only a backup of its job.
+    #[track_caller]
+    pub fn outlast_leases(&self) {
+        eventually("no job is leased", || self.fleet.status().stdout.contains(" 0 running"));
+    }
+
     pub fn finished(&self) -> usize {
         self.finished_in("store")
     }

@@ -12,13 +12,16 @@ use crate::rig::{Client, HOLD, Rig, end, hear, log};
 const HOSTILE: &str = "<img/src=x/onerror=alert(1)>";
 
 /// Of five seeds, one is done and one is held. A second worker may not run checkers.
-fn busy_fleet() -> (Rig, [Client; 2]) {
+fn busy_fleet(lease: &str) -> (Rig, [Client; 2]) {
     let rig = Rig::start();
     rig.fleet.bench.write("gate", "");
     let workers = [rig.worker("one", HOLD), rig.worker_with("unfit", "", "")];
     hear(&workers[0], "waiting for a sweep");
     eventually("both have called", || rig.fleet.status().stdout.contains("2 workers"));
-    end(rig.sweep(&format!("1..5 --detach --priority 2 --user '{HOSTILE}'"))).expect(0);
+    let sweep =
+        format!("sweep s.yaml --lease {lease} --rerun-percent 0 --store store --seeds 1..5");
+    end(rig.submit("sweep", &format!("{sweep} --detach --priority 2 --user '{HOSTILE}'")))
+        .expect(0);
     eventually("a run is held", || rig.fleet.bench.path("held").exists());
     (rig, workers)
 }
@@ -33,8 +36,22 @@ fn curl(arguments: &[&str]) -> String {
 }
 
 #[test]
+fn a_run_counts_once_when_its_worker_comes_back_after_a_lease() {
+    let (rig, [mut worker, _unfit]) = busy_fleet("1s");
+    worker.process.pause().unwrap();
+    rig.outlast_leases();
+    worker.process.resume().unwrap();
+    let mut status = String::new();
+    eventually("the worker has its job again", || {
+        status = rig.fleet.status().stdout;
+        status.contains(" 1 running")
+    });
+    assert!(status.contains("1 of 5 runs done"), "{status}");
+}
+
+#[test]
 fn the_status_shows_orders_and_why_a_worker_refuses_one() {
-    let (rig, _workers) = busy_fleet();
+    let (rig, _workers) = busy_fleet("1h");
     let status = rig.fleet.status().expect(0);
     let status = status.says("priority 2; 1 of 5 runs done, 1 running").says(" left");
     status.says("refuses store: it must be started with --allow-checkers").says("group worker");
@@ -70,14 +87,14 @@ fn shown(rig: &Rig, url: &str) -> String {
     ]);
     let profile = rig.fleet.bench.path(".tidelock-browser");
     let ended = execute(browser.arg(format!("--user-data-dir={}", profile.display())).arg(url));
-    assert!(!ended.stderr.contains(":CONSOLE"), "{}", ended.stderr);
+    assert_eq!(ended.page_complaint(), None);
     let dom = ended.expect(0).stdout;
     dom.split_once("<body>").unwrap().1.split_once("<script>").unwrap().0.into()
 }
 
 #[test]
 fn the_page_follows_the_fleet_and_changes_nothing() {
-    let (mut rig, _workers) = busy_fleet();
+    let (mut rig, _workers) = busy_fleet("1h");
     let server = serve(&rig, "--page 0");
     hear(&server, "/\n");
     let url = log(&server).trim().to_string();

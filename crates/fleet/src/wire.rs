@@ -32,6 +32,8 @@ pub const HOLD_INPUTS: &str = "/ledger/hold";
 pub const TOLD: &str = "tidelock-told";
 /// A header by which a client asks a keeper that is not elected to pass a call on to the one that is.
 pub const RELAY: &str = "tidelock-relay";
+/// A header by which a client asks only how many facts of its [`RECEIPTS`] the ledger lacks.
+pub const ONLY_COUNT: &str = "tidelock-only-count";
 /// A header by which a worker asks for an input only if it is small. The answer for a large one is [`LARGE`].
 pub const IF_SMALL: &str = "tidelock-if-small";
 pub const LARGE: StatusCode = StatusCode::NO_CONTENT;
@@ -120,7 +122,7 @@ pub struct SignedPage {
 /// The answer to [`RECEIPTS`], whose question is a list of receipts.
 #[derive(Serialize, Deserialize)]
 pub struct Restored {
-    /// How many of their facts the ledger lacked. It has them now.
+    /// How many of their facts the ledger lacked. It has them now, unless the call had [`ONLY_COUNT`].
     pub facts: u64,
     /// How many of the receipts no keeper has signed.
     pub forged: u64,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidelock_fleet::Client;
 use tidelock_ledger::{Body, Cursor, Event, Fact, Journal, Ledger, Topic};
-use tidelock_tests::fleet::{Fleet, Node, Role};
+use tidelock_tests::eventually;
+use tidelock_tests::fleet::{Fleet, Node, Process, Role};
 use tidelock_tests::sweeps::by_seed;
 
 use crate::rig::*;
@@ -67,6 +68,36 @@ fn a_later_process_of_a_reader_does_so_too_and_keeps_each_fact_once() {
     let reader = with_receipts(&fleet, Role::Reader, "kept");
     assert_eq!((read(&reader).unwrap().len(), reader.restored_facts()), (50_000, 49_995));
     fleet.expect(&[A, B, C], 0..50_000);
+}
+
+#[test]
+fn a_rollback_is_named_once_though_the_keeper_dies_as_it_restores_the_facts() {
+    let mut fleet = started(1);
+    fleet.commit(0..5);
+    fleet.back_up(A, "old");
+    let writer = fleet.client(Role::Worker);
+    commit(&writer, 5..50).unwrap();
+    fleet.restore(A, "old");
+    fleet.restart(&[A]);
+    fleet.expect(&[A], 0..5);
+
+    // The facts are in its journal by then, so the next offer finds none lacking.
+    let keeper = fleet.process(A).child.id();
+    let _strace = Process::start("strace", None, |command| {
+        command.args(["-fqq", "-o/dev/null", "--inject=fsync,fdatasync:signal=KILL"]);
+        command.arg("-P").arg(fleet.journal(A)).arg(format!("-p{keeper}"))
+    });
+    eventually("all its threads are traced", || {
+        let is_traced = |status: String| !status.contains("TracerPid:\t0\n");
+        let threads = glob::glob(&format!("/proc/{keeper}/task/*/status")).unwrap().flatten();
+        threads.flat_map(fs::read_to_string).all(is_traced)
+    });
+    let patient = writer.clone().with_patience(Duration::from_mins(10));
+    let reading = std::thread::spawn(move || read(&patient).unwrap().len());
+    eventually("the keeper dies", || fleet.process(A).check().is_err());
+    fleet.restart(&[A]);
+    assert_eq!((reading.join().unwrap(), writer.restored_facts()), (50, 45));
+    assert!(fleet.count(A, "gone back") > 0);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod adoption;
 mod ledger;
 mod receipts;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -20,7 +21,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidelock_ledger::{Error, Id, Result, blocking};
+use tidelock_ledger::{Error, Hash, Id, Result, blocking};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -74,8 +75,9 @@ struct Shared {
     relay_until: std::sync::Mutex<Instant>,
     /// For each keeper, when its last probe ended, and why it then didn't serve.
     probes: Vec<Mutex<(Instant, Option<String>)>>,
-    /// Held while receipts are offered.
-    offering: Mutex<()>,
+    /// Held while receipts are offered. For each batch of an offer that was cut short, it has how many
+    /// lacking facts were reported, so that the next offer reports none twice.
+    offering: Mutex<BTreeMap<Hash, u64>>,
     restored_facts: AtomicU64,
     /// How often the ledger was found to have gone back.
     rollbacks: AtomicU64,
@@ -115,7 +117,7 @@ impl Client {
             greeted: OnceCell::new_with((plan.keepers.len() == 1).then_some(())),
             relay_until: Instant::now().into(),
             probes: plan.keepers.iter().map(|_| Mutex::new((Instant::now(), None))).collect(),
-            offering: Mutex::new(()),
+            offering: Mutex::default(),
             restored_facts: AtomicU64::new(0),
             rollbacks: AtomicU64::new(0),
         };
@@ -379,7 +381,7 @@ impl Client {
 
     /// Gives the ledger all that it lacks of the receipts, after which `told` no longer matters.
     async fn offer_receipts(&self, keeper: &Server, told: Vec<Position>) -> Attempt<()> {
-        let Ok(_offering) = self.shared.offering.try_lock() else {
+        let Ok(mut reported) = self.shared.offering.try_lock() else {
             // Another call is doing that.
             drop(self.shared.offering.lock().await);
             return Ok(());
@@ -394,12 +396,16 @@ impl Client {
         let mut batches = pin!(off_thread(batches));
         while let Some(batch) = batches.next().await {
             let body = wire::encode(&batch);
-            let fill = |request: RequestBuilder| request.body(body.clone()).timeout(CALL_TIMEOUT);
-            let response =
-                self.send_once(keeper, Method::POST, wire::RECEIPTS, now.as_slice(), &fill).await?;
-            let response = response.ok_or_else(|| unavailable("the ledger has gone back again"))?;
-            let restored: Restored = wire::decode(&wire::bytes(response).await?)?;
-            tally.facts += restored.facts;
+            let reported = reported.entry(Hash::of(&body)).or_default();
+            let mut offer = async |only_counts| {
+                let restored = self.offer_batch(keeper, &body, now.as_slice(), only_counts).await?;
+                tally.facts += restored.facts.saturating_sub(*reported);
+                *reported = restored.facts.max(*reported);
+                Attempt::Ok(restored)
+            };
+            // A commit may land and get no answer, and then nobody could tell that the facts had been lacking.
+            offer(true).await?;
+            let restored = offer(false).await?;
             tally.forged += restored.forged;
             tally.withheld += restored.withheld;
             now = Some(restored.ledger);
@@ -414,7 +420,24 @@ impl Client {
         }
         self.shared.rollbacks.fetch_add(1, Ordering::SeqCst);
         self.receipts.note(told, now.expect("there was an offer"), None).await;
+        reported.clear();
         Ok(())
+    }
+
+    async fn offer_batch(
+        &self,
+        keeper: &Server,
+        batch: &Bytes,
+        told: &[Position],
+        only_counts: bool,
+    ) -> Attempt<Restored> {
+        let fill = |request: RequestBuilder| {
+            let request = request.body(batch.clone()).timeout(CALL_TIMEOUT);
+            if only_counts { request.header(wire::ONLY_COUNT, "yes") } else { request }
+        };
+        let response = self.send_once(keeper, Method::POST, wire::RECEIPTS, told, &fill).await?;
+        let response = response.ok_or_else(|| unavailable("the ledger has gone back again"))?;
+        Ok(wire::decode(&wire::bytes(response).await?)?)
     }
 }
 
@@ -442,7 +465,7 @@ impl Drop for Tally<'_> {
         client.shared.restored_facts.fetch_add(facts, Ordering::Relaxed);
         if facts > 0 {
             warn!(
-                "the fleet's ledger had gone back: it lacked {facts} facts that it had confirmed, which this machine's receipts have restored"
+                "the fleet's ledger had gone back: it lacked {facts} facts that it had confirmed, which this machine's receipts restore"
             );
         }
         if withheld > 0 {

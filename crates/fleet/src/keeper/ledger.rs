@@ -199,13 +199,14 @@ impl OwnLedger {
 
     /// Commits the facts of those `receipts` that a keeper has signed, whoever offers them. A fact
     /// about a run is withheld unless the ledger had the layers that it needs before this call.
-    pub async fn restore(&self, receipts: Vec<Receipt>) -> Result<Restored> {
+    /// With `only_counts` nothing is committed.
+    pub async fn restore(&self, receipts: Vec<Receipt>, only_counts: bool) -> Result<Restored> {
         // `blake3::Hash` compares in constant time.
         let is_genuine = |Receipt { facts, voucher }: &Receipt| {
             self.signature(facts, &voucher.ties) == voucher.signature
         };
         let (genuine, forged): (Vec<_>, Vec<_>) = receipts.into_iter().partition(is_genuine);
-        self.barrier().await?;
+        let ledger = self.barrier().await?;
         let (journal, mut taken, mut withheld) = (&self.facts, Vec::new(), 0);
         let mut deleting = Vec::new();
         for Receipt { facts, voucher } in &genuine {
@@ -223,6 +224,10 @@ impl OwnLedger {
                     taken.push(fact);
                 }
             }
+        }
+        if only_counts {
+            let facts = journal.lacking(taken).len() as u64;
+            return Ok(Restored { facts, forged: forged.len() as u64, withheld, ledger });
         }
         // Deletions come first, so that nothing of their stores shows meanwhile.
         let mut facts = 0;

@@ -183,10 +183,14 @@ async fn look_up(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer
 async fn restore(
     Extension(ledger): Extension<OwnLedger>,
     Extension(member): Extension<Member>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Answer<Bytes> {
-    let restored = ledger.restore(wire::decode(&body)?).await?;
-    if restored.facts > 0 {
+    let only_counts = headers.contains_key(wire::ONLY_COUNT);
+    let restored = ledger.restore(wire::decode(&body)?, only_counts).await?;
+    if restored.facts > 0 && only_counts {
+        warn!(facts = restored.facts, by = %member, "the ledger has gone back, and lacks facts that receipts hold");
+    } else if restored.facts > 0 {
         warn!(facts = restored.facts, by = %member, "the ledger had gone back, and receipts have restored facts");
     }
     Ok(wire::encode(&restored))

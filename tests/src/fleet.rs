@@ -24,7 +24,7 @@ pub struct Fleet {
 impl Fleet {
     /// Plans a fleet in `bench`, and starts nothing.
     pub fn plan(bench: Bench, keepers: usize, shelves: usize) -> Self {
-        Self::plan_as(bench, &LocalFleet::loopback_layout(keepers, shelves))
+        Self::plan_as(bench, &LocalFleet::loopback_layout(keepers, shelves).expect("a network"))
     }
 
     pub fn plan_as(bench: Bench, layout: &Layout) -> Self {

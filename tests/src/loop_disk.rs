@@ -43,7 +43,8 @@ impl LoopDisk {
         let device =
             |path: &Path| std::os::unix::fs::MetadataExt::dev(&path.metadata().expect("it exists"));
         assert_ne!(device(&self.folder), device(&self.image), "the disk isn't mounted");
-        execute(Command::new("python3").args(["-c", SHUT_DOWN]).arg(&self.folder)).expect(0);
+        execute(Command::new("/usr/bin/python3").args(["-ISc", SHUT_DOWN]).arg(&self.folder))
+            .expect(0);
     }
 
     /// Whatever used it must have been killed.

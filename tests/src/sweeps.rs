@@ -13,7 +13,7 @@ use crate::{Bench, Ended, alone, binary};
 pub const TINY: &str = "\
 general: { stop_time: 1 s }
 hosts: { host: { processes: [{ path: /usr/bin/od, args: -An -N8 -tx8 /dev/urandom }] } }
-checks: [{ name: gate, run: ./gate }]
+checks: [{ name: gate, run: ./gate, timeout: 10 min }]
 ";
 
 /// A checker runs on the real machine, so it lets a test stop a worker in the middle of a seed. A

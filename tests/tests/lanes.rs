@@ -48,7 +48,7 @@ fn in_report(bench: &Bench, scenario: &str, status: i32, script: &str) -> Value 
     ]);
     browser.arg(format!("--user-data-dir={}", bench.path("profile").display()));
     let shown = execute(browser.arg(bench.path("page.html"))).expect(0);
-    assert_eq!(shown.stderr.lines().find(|line| line.contains(":CONSOLE")), None);
+    assert_eq!(shown.page_complaint(), None);
     let body = shown.stdout.split_once("<body>").and_then(|(_, rest)| rest.split_once("</body>"));
     serde_json::from_str(body.unwrap().0).unwrap()
 }

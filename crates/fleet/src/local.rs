@@ -4,6 +4,8 @@
 use std::fmt::{self, Display};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -50,12 +52,35 @@ impl LocalFleet {
         Ok(Self { folder, _directory: directory, keepers, shelves })
     }
 
-    /// Servers on 127.X.Y.1, 127.X.Y.2 and so on. X and Y are drawn, so that fleets don't meet.
-    pub fn loopback_layout(keepers: usize, shelves: usize) -> Layout {
-        let (x, y) = (fastrand::u8(1..255), fastrand::u8(..));
-        let site = |host| format!("127.{x}.{y}.{host}").parse().expect("it has no name");
+    /// Returns a layout with servers on 127.X.Y.1, 127.X.Y.2 and so on, in a [network of its own](Self::loopback_network).
+    pub fn loopback_layout(keepers: usize, shelves: usize) -> io::Result<Layout> {
+        let network = Self::loopback_network()?;
+        let site = |host| format!("{network}.{host}").parse().expect("it has no name");
         let sites = |count| (1..=count).map(site).collect();
-        Layout { keepers: sites(keepers), shelves: sites(shelves), ..Layout::default() }
+        Ok(Layout { keepers: sites(keepers), shelves: sites(shelves), ..Layout::default() })
+    }
+
+    /// Returns `127.X.Y`, which nobody else is given while this process lives.
+    pub fn loopback_network() -> io::Result<String> {
+        Self::claim(|| format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..)))
+    }
+
+    /// Draws names until one is free, and holds that one for as long as this process lives. A claim is an
+    /// abstract socket, so it has the same scope as the loopback's addresses and ports: one network namespace.
+    pub fn claim(mut draw: impl FnMut() -> String) -> io::Result<String> {
+        loop {
+            let name = draw();
+            match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!(
+                "tidelock {name}"
+            ))?) {
+                Ok(socket) => {
+                    std::mem::forget(socket);
+                    return Ok(name);
+                }
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = Node> + use<> {
@@ -129,4 +154,14 @@ impl Display for Node {
             Self::Worker(index) => write!(out, "worker{index}"),
         }
     }
+}
+
+#[test]
+fn a_name_that_is_claimed_is_not_given_again() {
+    let names = [0, 1].map(|number| format!("test {} {number}", fastrand::u64(..)));
+    let claim = || {
+        let mut drawn = names.iter().cloned();
+        LocalFleet::claim(|| drawn.next().unwrap()).unwrap()
+    };
+    assert_eq!([claim(), claim()], names);
 }

@@ -36,7 +36,9 @@ fn shown(page: &str, actions: &str) -> String {
         .output()
         .expect("this test needs chromium");
     let log = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && !log.contains(":CONSOLE"), "{log}");
+    // Chromium's own pages log too, as when the machine is slow.
+    let is_ours = |line: &str| line.contains(":CONSOLE") && !line.contains("source: chrome://");
+    assert!(output.status.success() && !log.lines().any(is_ours), "{log}");
     let dom = String::from_utf8(output.stdout).unwrap();
     let body = dom.split_once("<body>").expect("nothing changed the body's tag").1;
     assert!(!body.contains("<img") && !body.contains("<script"));

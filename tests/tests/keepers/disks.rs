@@ -37,25 +37,30 @@ fn holders(fleet: &Fleet, input: &Content) -> usize {
 fn a_power_cut_of_all_keepers_takes_nothing_that_was_confirmed() {
     let mut fleet = planned(3);
     let disks = [A, B, C].map(|keeper| LoopDisk::new(&fleet.local.disk(keeper), "512M"));
-    for round in 1..=4 {
+    // Linux may write back whenever it likes. Such a round shows less, so another follows it.
+    let (mut round, mut losing_rounds) = (0, 0);
+    while losing_rounds < 4 {
+        round += 1;
+        assert!(round <= 40, "the power cuts lose nothing that was not synced");
         fleet.restart(&[A, B, C]);
+        let witness = fleet.local.disk(A).join(format!("unsynced{round}"));
         let input = Content::of_bytes(format!("input {round}"));
         let writer = ledger(&fleet.client(Role::Owner));
         let facts = (round * 10 - 10..round * 10).map(fact).collect();
         block_on(async { tokio::try_join!(writer.put_input(input.clone()), writer.commit(facts)) })
             .unwrap();
         [A, B, C].into_iter().for_each(|keeper| fleet.pause(keeper));
-        fs::write(fleet.local.disk(A).join("unsynced"), "lost").unwrap();
+        fs::write(&witness, "lost").unwrap();
         disks.iter().for_each(LoopDisk::cut_power);
         [A, B, C].into_iter().for_each(|keeper| fleet.kill(keeper));
         disks.iter().for_each(LoopDisk::restore_power);
 
-        assert!(fs::read(fleet.local.disk(A).join("unsynced")).unwrap_or_default().is_empty());
+        losing_rounds += u32::from(fs::read(witness).unwrap_or_default().is_empty());
         let has_all = |&keeper: &Node| facts_on_disk(&fleet, keeper) == Some(round as usize * 10);
         assert!([A, B, C].into_iter().filter(has_all).count() >= 2 && holders(&fleet, &input) >= 2);
     }
     fleet.restart(&[A, B, C]);
-    fleet.expect(&[A, B, C], 0..40);
+    fleet.expect(&[A, B, C], 0..round * 10);
     [A, B, C].into_iter().for_each(|keeper| fleet.kill(keeper));
 }
 

@@ -1,6 +1,6 @@
 //! Keepers that have DNS names, which each finds only in a file of the test's.
 
-use tidelock_tests::fleet::{Fleet, Layout, Node};
+use tidelock_tests::fleet::{Fleet, Layout, LocalFleet, Node};
 use tidelock_tests::{Bench, eventually};
 
 /// Returns a fleet whose keepers are `k1.test` and so on, with that `suffix`, and their lines in `hosts`.
@@ -10,7 +10,7 @@ fn named(count: usize, suffix: &str) -> (Fleet, Vec<String>) {
     let servers = format!("--keepers {} --shelves s1.test,s2.test", keepers.join(","));
     bench.tidelock(&format!("fleet plan .tidelock-fleet/plans {servers}")).expect(0);
     let fleet = Fleet::plan_as(bench, &Layout::default());
-    let network = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
+    let network = LocalFleet::loopback_network().unwrap();
     let hosts =
         Vec::from_iter((1..=count).map(|host| format!("{network}.{host} k{host}.test{suffix}\n")));
     fleet.bench.write("hosts", hosts.concat());

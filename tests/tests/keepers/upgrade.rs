@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use tidelock_ledger::Journal;
-use tidelock_tests::fleet::{Fleet, Layout, OWNER, Role};
+use tidelock_tests::fleet::{Fleet, Layout, LocalFleet, OWNER, Role};
 use tidelock_tests::{Bench, eventually, root};
 
 use crate::impostors::forge;
@@ -27,7 +27,7 @@ fn fleet_of(release: &str) -> Fleet {
     fs::create_dir_all(bench.path(Bench::CACHE)).unwrap();
     fs::rename(bench.path("state"), bench.path(Bench::CACHE).join("state")).unwrap();
     // Its certificates fix the hosts, so tests keep apart by their ports.
-    let prefix = format!(":{}", fastrand::u16(1000..3200));
+    let prefix = LocalFleet::claim(|| format!(":{}", fastrand::u16(1000..3200))).unwrap();
     for path in bench.files(".tidelock-fleet/plans") {
         let plan = fs::read_to_string(&path).unwrap();
         let plan =

@@ -15,7 +15,7 @@ use crate::{audit, report, rot};
 fn a_bucket_gets_each_blob_once_and_what_it_loses_is_run_again() {
     let bucket = Some("s3://traces/fleet".into());
     let mut fleet =
-        Fleet::plan_as(bench(), &Layout { bucket, ..LocalFleet::loopback_layout(1, 0) });
+        Fleet::plan_as(bench(), &Layout { bucket, ..LocalFleet::loopback_layout(1, 0).unwrap() });
     let host = fleet.local.keepers[0].address.host();
     fs::create_dir(fleet.bench.path("objects")).unwrap();
     let server = Process::start_group("python3", &fleet.bench.path("bucket.log"), |command| {
@@ -65,8 +65,10 @@ struct Audited {
 
 impl Audited {
     fn new() -> Self {
-        let layout =
-            Layout { bucket: Some("s3://b/fleet".into()), ..LocalFleet::loopback_layout(1, 0) };
+        let layout = Layout {
+            bucket: Some("s3://b/fleet".into()),
+            ..LocalFleet::loopback_layout(1, 0).unwrap()
+        };
         let mut this = Self { fleet: Fleet::plan_as(bench(), &layout), bucket: Bucket::start() };
         [Node::Keeper(0), Node::Worker(0)].into_iter().for_each(|node| this.start(node));
         this.run("sweep scenario/s.yaml --seeds 1 --rerun-percent 0 --store test").expect(0);

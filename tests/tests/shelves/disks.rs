@@ -135,7 +135,16 @@ fn a_keeper_needs_no_room_to_move_copies_and_none_waits_for_a_deletion_that_fail
         .extend(rig.copies(0).iter().map(|file| format!("-P{}", file.parent().unwrap().display())));
     rig.start_below(&Vec::from_iter(strace.iter().map(String::as_str)), SHELF, |command| command);
     rig.wait_until_whole();
-    retire(&rig, "s1").expect(0).says("can't delete");
+    // A shelf that is slow under strace may count as silent for a while, and `retire` then says only that.
+    let mut retired = retire(&rig, "s1").expect(0);
+    eventually("the shelf has answered", || {
+        let is_silent = retired.stdout.contains("is silent");
+        if is_silent {
+            retired = retire(&rig, "s1").expect(0);
+        }
+        !is_silent
+    });
+    retired.says("can't delete");
     rig.wipe(Node::Shelf(1));
     rig.start(Node::Shelf(1));
     rig.wait_until_whole();

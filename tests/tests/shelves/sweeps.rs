@@ -112,29 +112,37 @@ fn a_power_cut_of_every_shelf_loses_no_copy_that_was_confirmed() {
     let shelves = [0, 1].map(Node::Shelf);
     let disks = shelves.map(|shelf| LoopDisk::new(&fleet.local.disk(shelf), "2G"));
     let mut rig = Rig::around(fleet.started());
-    for round in 0..3 {
-        let witnesses = shelves.map(|shelf| rig.local.disk(shelf).join(format!("unsynced{round}")));
-        rig.store_seeds(round * 10..round * 10 + 9);
-        rig.store(round * 10 + 9, [100, 9 << 20, 30 << 20][round as usize], false);
-        witnesses.iter().for_each(|witness| fs::write(witness, "unsynced").unwrap());
-        disks.iter().for_each(LoopDisk::cut_power);
-        shelves.iter().for_each(|shelf| rig.kill(*shelf));
-        disks.iter().for_each(LoopDisk::restore_power);
-        assert!(witnesses.iter().all(|witness| fs::read(witness).unwrap_or_default().is_empty()));
-        assert!(rig.holdings().copies().all(|copy| rig.is_intact(copy)));
-        // A backup has no attributes, and the shelf must need none.
-        if round == 1 {
-            for shelf in shelves {
-                let mut strip = std::process::Command::new("chattr");
-                strip.args(["-R", "-S", "-D"]).arg(rig.local.disk(shelf).join("blobs"));
-                tidelock_tests::execute(&mut strip).expect(0);
+    let mut round = 0;
+    for bytes in [100, 9 << 20, 30 << 20] {
+        // Linux may write back whenever it likes. Such a round shows less, so another follows it.
+        eventually("a power cut loses what was not synced", || {
+            let witnesses =
+                shelves.map(|shelf| rig.local.disk(shelf).join(format!("unsynced{round}")));
+            rig.store_seeds(round * 10..round * 10 + 9);
+            rig.store(round * 10 + 9, bytes, false);
+            round += 1;
+            witnesses.iter().for_each(|witness| fs::write(witness, "unsynced").unwrap());
+            disks.iter().for_each(LoopDisk::cut_power);
+            shelves.iter().for_each(|shelf| rig.kill(*shelf));
+            disks.iter().for_each(LoopDisk::restore_power);
+            let has_lost =
+                witnesses.iter().all(|witness| fs::read(witness).unwrap_or_default().is_empty());
+            assert!(rig.holdings().copies().all(|copy| rig.is_intact(copy)));
+            // A backup has no attributes, and the shelf must need none.
+            if bytes == 9 << 20 && has_lost {
+                for shelf in shelves {
+                    let mut strip = std::process::Command::new("chattr");
+                    strip.args(["-R", "-S", "-D"]).arg(rig.local.disk(shelf).join("blobs"));
+                    tidelock_tests::execute(&mut strip).expect(0);
+                }
             }
-        }
-        shelves.iter().for_each(|shelf| rig.start(*shelf));
-        rig.wait_until_whole();
+            shelves.iter().for_each(|shelf| rig.start(*shelf));
+            rig.wait_until_whole();
+            has_lost
+        });
     }
     audit(&rig).expect(0);
-    rig.assert_all_are_there(30);
+    rig.assert_all_are_there(round as usize * 10);
     shelves.iter().for_each(|shelf| rig.kill(*shelf));
     drop(disks);
 }

@@ -120,6 +120,7 @@ fn sigterm_acquits_a_seed_that_is_on_trial() {
         worker.process.signal(signal).unwrap();
         let ended = end(worker);
         assert!(signal == Signal::KILL || ended.stdout.contains("Control"), "{ended:?}");
+        rig.outlast_leases();
     }
     let worker = rig.worker("well", "");
     end(sweep).expect(0).says("2 passed");
@@ -141,25 +142,38 @@ fn a_workers_first_error_is_not_taken_to_last() {
 /// Each machine lives long enough for a control run or for the seed, and not for both.
 #[test]
 fn a_seed_needs_no_machine_that_lives_longer_than_the_seed_takes() {
+    eventually("a worker gets a control at its turn", outlives_mortal_workers);
+}
+
+/// Returns false if the third worker is spared its control, as it is after a lapsed lease, and so finishes the seed.
+fn outlives_mortal_workers() -> bool {
     let rig = Rig::start();
     let mut sweep = rig.sweep("1..2");
     // That is the second, unless a lease or the keeper's seat has lapsed on a busy machine.
     eventually("a worker dies that has taken the seed over with no control", || {
         let mut worker = rig.worker("brief", KILL_WORKER);
         eventually("its end", || worker.has_ended());
+        rig.outlast_leases();
         log(&worker).contains("taking over") && !log(&worker).contains("Control")
     });
     let hook = format!(
         "[ $TIDELOCK_SEED = 1 ] && touch $BENCH/tired-$NUMBER || [ ! -e $BENCH/tired-$NUMBER ] || {KILL_WORKER}"
     );
     let mut tired = rig.worker("mortal", &format!("NUMBER=1; {hook}"));
-    eventually("its end", || tired.has_ended());
+    eventually("an end", || tired.has_ended() || sweep.has_ended());
+    if !log(&tired).contains("Control") {
+        return false;
+    }
+    assert!(tired.has_ended());
+    rig.outlast_leases();
     let mut in_control = rig.worker("mortal", KILL_WORKER);
     eventually("its end", || in_control.has_ended());
     assert!(log(&in_control).contains("Control") && !sweep.has_ended());
+    rig.outlast_leases();
     let last = rig.worker("mortal", &format!("NUMBER=2; {hook}"));
     end(sweep).expect(0).says("2 passed");
     assert!(!log(&last).contains("Control"));
+    true
 }
 
 #[test]

@@ -35,7 +35,8 @@ pub fn row(lab: &mut Lab) -> anyhow::Result<Vec<f64>> {
 /// Returns the figures of the row, for so many `stores` with 100 traces each on average.
 fn measure(tidelock: &Path, stores: usize) -> Result<Vec<f64>> {
     let folder = tempfile::tempdir()?;
-    let fleet = LocalFleet::open(&folder.path().join("fleet"), &LocalFleet::loopback_layout(1, 2))?;
+    let fleet =
+        LocalFleet::open(&folder.path().join("fleet"), &LocalFleet::loopback_layout(1, 2)?)?;
     let site = Site { tidelock, folder: folder.path(), fleet };
     fs::create_dir(site.folder.join("scenario"))?;
     fs::write(site.folder.join("scenario/s.yaml"), alone("/bin/true", ""))?;

@@ -36,7 +36,8 @@ pub fn full(lab: &mut Lab) -> Result<Vec<f64>> {
 /// The network and the workers' memory are so many `times_smaller` than the full one's.
 fn measure(lab: &Lab, times_smaller: u64) -> Result<Vec<f64>> {
     let folder = tempfile::TempDir::with_prefix_in("tor-", lab.shell.create_dir("target")?)?;
-    let fleet = LocalFleet::open(&folder.path().join("fleet"), &LocalFleet::loopback_layout(1, 2))?;
+    let fleet =
+        LocalFleet::open(&folder.path().join("fleet"), &LocalFleet::loopback_layout(1, 2)?)?;
     let site = Site { tidelock: lab.tidelock(), folder: folder.path(), fleet };
     let scenario = tor_scenario(lab, times_smaller, Some(BUDGET_GIB))?;
     lab.shell

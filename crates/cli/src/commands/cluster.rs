@@ -45,7 +45,7 @@ impl Cluster {
         find_program("etcd", "etcd-server").map_err(bad_input)?;
         let open = || {
             let fleet =
-                LocalFleet::open(&self.folder, &LocalFleet::loopback_layout(KEEPERS, SHELVES))?;
+                LocalFleet::open(&self.folder, &LocalFleet::loopback_layout(KEEPERS, SHELVES)?)?;
             // It may be beside a scenario, and holds secrets.
             tidelock_untrusted::label::put_on(std::fs::File::open(&self.folder)?);
             std::fs::write(self.folder.join(tidelock_inputs::MARKER), "").map(|()| fleet)

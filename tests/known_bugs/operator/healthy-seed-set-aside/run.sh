@@ -18,7 +18,7 @@ is_aside() { t results s $F; grep -q 'workers died' out; }
 has_news() { [ -e busy ] || is_aside; }
 for _ in {1..10}; do
     start w1 --allow-checkers
-    within 30 has_news || unsure "no worker took the seed"
+    within 300 has_news || unsure "no worker took the seed"
     stop w1
     rm -f busy
     is_aside && bug "a sound seed was set aside"

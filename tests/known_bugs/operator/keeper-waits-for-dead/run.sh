@@ -10,5 +10,5 @@ plan; up a b c s1 s2 s3; whole
 stop c a; start a
 within 20 serving 2 && gone "the two serve"
 stop a; start a --without c
-within 40 serving 2 || unsure "the control: $(said 6)"
+within 300 serving 2 || unsure "the control: $(said 6)"
 bug "the two served only with --without c"

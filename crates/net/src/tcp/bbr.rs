@@ -87,8 +87,12 @@ impl Bbr {
         self.full_rate = Rate::ZERO;
     }
 
-    /// The program has written again, with nothing in flight. That is no time to probe.
+    /// A segment is sent with nothing in flight. If the program had paused, that is no time to probe: Linux's
+    /// `bbr_cwnd_event`. A sender that only its pacing has kept idle must go on probing.
     pub fn on_restart(&mut self) {
+        if !self.sampler.is_app_limited() {
+            return;
+        }
         self.restarts_from_idle = true;
         if matches!(self.mode, Mode::ProbeBandwidth { .. }) {
             self.pace(UNIT);

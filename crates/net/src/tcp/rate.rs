@@ -68,6 +68,10 @@ impl Sampler {
         self.progress.delivered
     }
 
+    pub fn is_app_limited(&self) -> bool {
+        self.progress.is_app_limited
+    }
+
     pub fn mark_app_limited(&mut self, in_flight: u32) {
         self.app_limited_until = self.progress.delivered + u64::from(in_flight);
         self.progress.is_app_limited = true;

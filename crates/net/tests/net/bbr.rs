@@ -6,7 +6,7 @@ use tidelock_protocol::world::network::{Qdisc, QueueLimit};
 use tidelock_protocol::world::{Chance, Conditions};
 
 use crate::queues::{bottleneck, measure, measure_with};
-use crate::support::{Network, link};
+use crate::support::{Flow, Network, at_millis, link, run_flows};
 
 /// 10 Mbit/s and a round trip of 40 ms, which hold 33 segments.
 fn path(queue_packets: u32, loss_percent: u32, senders: usize) -> Network {
@@ -55,4 +55,21 @@ fn no_flow_exceeds_its_pacing_rate() {
         let (rates, rtt_ms) = measure_with(path(300, 0, 1), options);
         assert!((1.9..2.01).contains(&rates[0]) && rtt_ms < 45, "{rates:?} {rtt_ms}");
     }
+}
+
+/// Its pacing then leaves nothing in flight between two segments, which is no pause of the program's.
+#[test]
+fn bbr_speeds_up_again_after_a_dip() {
+    let change = |millis, megabits| Conditions { since: at_millis(millis), ..link(1, megabits) };
+    let timeline = [link(1, 20), change(5_000, 1), change(25_000, 20)];
+    let network = &mut Network::with_timelines(1, &[&timeline, &[link(1, 20)]]);
+    let (address, options) =
+        (network.v4(0, 1), Options { congestion_control: Bbr, ..Options::default() });
+    let mut flows = [Flow::new(network, [(1, usize::MAX), (0, 0)], address, 128 << 10, options)];
+    let [before, after] = [30_000, 40_000].map(|millis| {
+        run_flows(network, &mut flows, at_millis(millis));
+        flows[0].server.received
+    });
+    let megabits = (after - before) * 8 / 10_000_000;
+    assert!(megabits >= 18, "{megabits}");
 }

@@ -15,7 +15,7 @@ addresses, a packet's way was one of three constants, and netlink and `/proc` ea
 | a NAT | its own forwarding; a translator before a stack that forwards | the second, which gave it ICMP's "time exceeded" and "too big" for nothing |
 | a full tunnel | make the sender wait, as the link does; drop | drop, as Linux does, since a tunnel's packet has left its socket |
 | checksums | always; only where a program sees them | only at a tunnel, so no other packet pays |
-| addresses that programs add | ARP packets; a notice to the LAN | the notice. ARP would add packets to every run, and change every digest |
+| addresses that programs add | ARP packets; a notice to the LAN | the notice at first, since ARP would add packets to every run. It is now [both](address-resolution.md) |
 
 A host that sends to 600 peers in turn missed that remembered answer every time. So all destinations outside a few networks now share one answer. In the quick build, `perf` then gave the tables
 786 samples, 4% of the run, against 1,309 with the short cut turned off by three more routes. The rest is for peers in the host's own /24, each of which is its own neighbour.

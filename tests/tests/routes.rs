@@ -94,6 +94,98 @@ esac";
     assert_eq!(bench.output("run", "client", "stdout"), "first\nsecond\nnobody\n");
 }
 
+/// Servers say their names at a virtual address. Clients ask it once a second, and print each change of the answer.
+const FAILOVER: &str = r#"
+case $1 in
+serve) echo $2 > name; busybox httpd ;;
+ask) for second in $(seq 58); do (timeout 0.9 busybox wget -qO- http://$2/name 2> /dev/null || echo nobody) & sleep 1; done | uniq ;;
+esac"#;
+
+/// Each of `a` and `b` has its `commands` after the server has begun. Returns what each kind of client hears.
+fn fail_over(address: &str, commands: [&str; 2], rest: &str) -> [String; 3] {
+    let [a, b] = commands.map(|commands| {
+        let script = format!("sh /scenario/script.sh serve {{name}}; {commands}; sleep 99");
+        format!(
+            "processes: [{{ path: sh, args: [-c, '{script}'], expected_final_state: running }}]"
+        )
+    });
+    let ask = format!(
+        "processes: [{{ path: sh, args: '/scenario/script.sh ask {address}', start_time: 0.5s }}]"
+    );
+    let scenario = format!(
+        "hosts:
+  a: {{ ip_addr: 12.0.0.1, network_node_id: 0, {a} }}
+  b: {{ ip_addr: 12.0.0.2, network_node_id: 0, {b} }}
+  near: {{ ip_addr: 12.0.0.3, network_node_id: 0, {ask} }}
+  far: {{ ip_addr: 12.0.1.1, network_node_id: 1, lan: other, {ask} }}
+  router: {{ nat: symmetric, network_node_id: 0 }}
+  home: {{ behind: router, network_node_id: 0, {ask} }}
+network:
+  graph:
+    type: gml
+    inline: |
+      graph [
+        node [ id 0 ] node [ id 1 ]
+        edge [ source 0 target 0 latency \"1 ms\" ] edge [ source 1 target 1 latency \"1 ms\" ]
+        edge [ source 0 target 1 latency \"5 ms\" bandwidth \"20 Mbit\" ]
+      ]
+{rest}"
+    );
+    let bench = run(FAILOVER, &scenario);
+    bench.tidelock("replay run --workers 4").expect(0);
+    ["near", "far", "home"].map(|client| bench.output("run", client, "stdout").replace('\n', " "))
+}
+
+const ADD: &str = "ip addr add 12.0.0.200/24 dev eth0";
+
+#[test]
+fn each_side_of_a_partition_has_its_own_holder_of_a_virtual_address() {
+    let partition = "faults: [{ do: partition, hosts: [b, near], at: 3s }]";
+    let heard = fail_over("12.0.0.200", [ADD, &format!("sleep 10; {ADD}")], partition);
+    assert_eq!(heard, ["a nobody b ", "a ", "a "]);
+}
+
+#[test]
+fn the_first_holder_of_a_virtual_address_is_found_again_when_the_second_goes() {
+    let ends = [
+        ("ip addr del 12.0.0.200/24 dev eth0", ""),
+        ("ip link set eth0 down", ""),
+        ("true", "faults: [{ do: crash, hosts: b, at: 5s }]"),
+    ];
+    for (command, faults) in ends {
+        let heard =
+            fail_over("12.0.0.200", [ADD, &format!("sleep 3; {ADD}; sleep 2; {command}")], faults);
+        assert_eq!(heard, ["a b nobody a "; 3], "{command}");
+    }
+}
+
+#[test]
+fn a_host_that_moves_in_learns_of_earlier_virtual_addresses() {
+    let script = "case $1 in
+server) ip addr add 192.168.1.200/24 dev eth0; sleep 9 ;;
+*) sleep 5; ping -c 1 192.168.1.200 ;;
+esac";
+    let processes = "processes: [{ path: sh, args: '/scenario/script.sh {name}' }]";
+    let hosts = format!(
+        "router: {{ nat: symmetric }}, server: {{ behind: router, {processes} }}, guest: {{ {processes} }}"
+    );
+    let moves = "faults: [{ do: move, hosts: guest, behind: router, at: 2s }]";
+    let bench = run(script, &format!("hosts: {{ {hosts} }}\n{moves}"));
+    assert!(bench.output("run", "guest", "stdout").contains("1 received"));
+}
+
+#[test]
+fn the_copies_of_an_added_subnets_broadcast_keep_the_link_promises() {
+    let script = "ip addr add 10.0.0.$1/29 dev eth0; sleep 1
+exec python3 -c 'import socket, time
+s = socket.socket(type=socket.SOCK_DGRAM)
+s.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+s.bind((\"\", 7)); time.sleep(1); s.sendto(b\"x\", (\"10.0.0.7\", 7))
+print(len({s.recvfrom(9)[1] for _ in range(3)}))'";
+    let hosts = "hosts: { h: { count: 3, processes: [{ path: sh, args: '/scenario/script.sh {index+1}' }] } }";
+    assert_eq!(run(script, hosts).output("run", "h0", "stdout"), "3\n");
+}
+
 #[test]
 fn ifconfig_and_route_change_the_tables_until_the_power_fails() {
     let script = "set -e

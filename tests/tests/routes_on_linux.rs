@@ -1,7 +1,9 @@
 //! Interfaces, routes and tunnels behave as Linux's. Each program in `programs/routes` has `NAME.linux` beside it, with
 //! what it prints in a network namespace of a real Linux, and must print the same inside Tidelock.
 //!
-//! That record is itself compared with this machine's Linux. Where there are no namespaces or TUN devices, that test is
+//! The record of `random_nat` needs netfilter, and `crates/net` holds our NAT against it.
+//!
+//! Each record is itself compared with this machine's Linux. Where there are no namespaces or TUN devices, that test is
 //! listed as ignored. `UPDATE_GOLDEN=1` writes the records anew.
 
 use std::fs;
@@ -33,6 +35,11 @@ fn main() {
         });
         [inside, outside.with_ignored_flag(!can_ask)]
     });
+    let has_nat = "ip tuntap add mode tun; nft 'table ip t { chain c { type nat hook postrouting priority 0; masquerade; }; }'";
+    let has_nat = in_namespace(has_nat).output().is_ok_and(|it| it.status.success());
+    let nat =
+        Trial::test("random_nat_is_recorded_as_linux_has_it", || on_linux("random_nat", "24"));
+    let trials = trials.chain([nat.with_ignored_flag(!has_nat)]);
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
 }
 

@@ -1,8 +1,9 @@
-//! Does the work of ARP. It tells a host's neighbours of the addresses that programs add, and when nobody
-//! answers for its address any more, so that they get `EHOSTUNREACH`.
+//! Tells other hosts whom to ask for the addresses that programs add, and when nobody answers for a host's own
+//! address any more, so that they get `EHOSTUNREACH`.
 
 use core::net::IpAddr;
 
+use tidelock_protocol::HostId;
 use tidelock_protocol::notice::Notice;
 
 use super::notice;
@@ -28,12 +29,24 @@ pub fn end(kernel: &mut Kernel) {
     }
 }
 
-/// The host has begun to answer for `address`, or has ceased to. The world knows of the host's own addresses.
-pub fn claim(kernel: &mut Kernel, address: IpAddr, is_held: bool) {
-    if kernel.world.host_at(address) != Some(kernel.host) {
-        for neighbour in kernel.network.neighbours() {
-            notice::send(kernel, neighbour, Notice::Claim { address, is_held });
+/// `eth0` has got `address`, or has lost it. The world knows of the host's own addresses.
+pub fn claim(kernel: &mut Kernel, address: IpAddr, is_new: bool) {
+    let is_held = kernel.network.stack.routing().is_on_ethernet(address);
+    if is_held == is_new && kernel.world.host_at(address) != Some(kernel.host) {
+        for host in kernel.network.hosts_in_reach() {
+            notice::send(kernel, host, Notice::Claim { address, is_held });
         }
+        if is_held {
+            kernel.network.announce(address);
+            crate::network::flush(kernel);
+        }
+    }
+}
+
+/// Tells `host`, which has just come within reach, of the addresses that programs have added.
+pub fn repeat_claims(kernel: &mut Kernel, host: HostId) {
+    for address in kernel.network.own_claims() {
+        notice::send(kernel, host, Notice::Claim { address, is_held: true });
     }
 }
 

@@ -86,12 +86,12 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
             return kernel.network.follow_move(kernel.now, source, address.into());
         }
         Notice::Roamed { address, behind } => {
-            return kernel.network.follow_roaming(
-                (kernel.now, kernel.now),
-                source,
-                address.into(),
-                behind,
-            );
+            let was_in_reach = kernel.network.is_in_reach(source);
+            kernel.network.follow_roaming((kernel.now, kernel.now), source, address.into(), behind);
+            if !was_in_reach && kernel.network.is_in_reach(source) {
+                super::absence::repeat_claims(kernel, source);
+            }
+            return;
         }
         Notice::Claim { address, is_held } => {
             return kernel.network.follow_claim(source, address, is_held);

@@ -75,7 +75,7 @@ impl Flow {
         let Self { source, destination, .. } = *self;
         // An error from a router outside keeps that router's address.
         let is_same_source = self.role == Role::Error
-            && Self::of(&header, payload).is_some_and(|old| old.source == source);
+            && Self::of(&header, payload).is_some_and(|old| old.source.ip() == source.ip());
         IpHeader {
             source: if is_same_source { header.source } else { source.ip() },
             destination: destination.ip(),

@@ -58,7 +58,7 @@ impl Forwards {
         Some(SocketAddr::new(address, to.port()))
     }
 
-    /// The external port that leads to `internal`, which also sends from it.
+    /// The external port that leads to `internal`, which also begins its own connections from it.
     pub fn outbound(&self, now: Instant, protocol: u8, internal: SocketAddr) -> Option<u16> {
         let to = SocketAddrV4::new(ipv4_for(internal.ip())?, internal.port());
         self.all(now).find(|&(key, forward)| key.0 == protocol && forward.to == to).map(|it| it.0.1)

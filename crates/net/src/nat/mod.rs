@@ -4,11 +4,13 @@
 //! So its table is the state of one host, and follows from the packets that reach it like any other.
 //! It treats IPv6 as it does IPv4, so that a program can't get around it by changing family.
 
+mod connections;
 mod datagram;
 mod firewall;
 mod forwards;
 mod nat_pmp;
 mod services;
+mod session;
 mod table;
 mod upnp;
 
@@ -20,6 +22,7 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::world::ipv6_for;
 use tidelock_protocol::world::network::{ForwardedPort, NatPlan};
 
+use self::connections::{InnerEnds, OuterEnds};
 use self::datagram::{Flow, Role};
 pub use self::firewall::Firewall;
 use self::forwards::Forward;
@@ -27,7 +30,7 @@ use self::services::Services;
 use self::table::Table;
 pub use self::upnp::SSDP_GROUP;
 use crate::stack::Reassembly;
-use crate::wire::IpHeader;
+use crate::wire::{self, Fragment, IpHeader};
 
 pub struct Nat {
     plan: NatPlan,
@@ -39,7 +42,12 @@ pub struct Nat {
     packet: Vec<u8>,
 }
 
-/// What becomes of a packet. One that is passed or rejected is whole, and may exceed the MTU.
+enum Fate {
+    Pass,
+    Reject,
+}
+
+/// What becomes of a packet. If it came in fragments, the bytes are all its new fragments, [back to back](wire::packets_in).
 pub enum Translation<'a> {
     /// It is to be sent on, or is for the NAT itself.
     Pass(&'a [u8]),
@@ -89,7 +97,7 @@ impl Nat {
     }
 
     pub fn follow_move(&mut self, old: Ipv4Addr, new: Ipv4Addr) {
-        self.table.forwards.follow_move(old, new);
+        self.table.follow_move(old, new);
     }
 
     pub fn is_external(&self, address: IpAddr) -> bool {
@@ -105,42 +113,70 @@ impl Nat {
         inner: Option<Ipv4Addr>,
         packet: &[u8],
     ) -> Translation<'_> {
-        let Some((mut header, mut payload)) = IpHeader::parse(packet) else {
+        let Some((mut header, payload)) = IpHeader::parse(packet) else {
             return Translation::Drop;
         };
-        let whole;
-        if let Some(fragment) = header.fragment.take() {
-            let Some(joined) = self.reassembly.add(now, &header, fragment, payload) else {
+        let fate = if let Some(Fragment { identification, .. }) = header.fragment {
+            let Some(joined) = self.reassembly.add(now, &header, payload) else {
                 return Translation::Incomplete;
             };
-            (whole, header.may_fragment) = (joined, false);
-            payload = &whole;
+            header.fragment = None;
+            let fate = self.translate_whole(now, inner, header, &joined.payload);
+            self.cut_again(identification, joined.longest_fragment_bytes);
+            fate
+        } else {
+            self.translate_whole(now, inner, header, payload)
+        };
+        match fate {
+            Some(Fate::Pass) => Translation::Pass(&self.packet),
+            Some(Fate::Reject) => Translation::Reject(&self.packet),
+            None => Translation::Drop,
         }
-        let Some(flow) = Flow::of(&header, payload) else { return Translation::Drop };
+    }
+
+    /// Leaves the result in `self.packet`, unless it is dropped.
+    fn translate_whole(
+        &mut self,
+        now: Instant,
+        inner: Option<Ipv4Addr>,
+        header: IpHeader,
+        payload: &[u8],
+    ) -> Option<Fate> {
         header.emit(&mut self.packet, payload.len());
         self.packet.extend_from_slice(payload);
-        let is_from_inside = inner.is_some();
+        let flow = Flow::of(&header, payload)?;
+        let (is_from_inside, is_for_nat) = (inner.is_some(), self.is_external(header.destination));
         if let Some(inner) =
             inner.filter(|&inner| header.destination == inner || header.destination.is_multicast())
         {
             self.services.wanted_at.push(inner);
-            return Translation::Pass(&self.packet);
+            return Some(Fate::Pass);
         }
-        if flow.role == Role::EchoRequest && self.is_external(header.destination) {
-            return Translation::Pass(&self.packet);
+        if flow.role == Role::EchoRequest && is_for_nat {
+            return Some(Fate::Pass);
         }
         if header.hop_limit <= 1 {
             // The stack tells a sender inside that its packet has expired.
-            let goes_out = is_from_inside && !self.is_external(header.destination);
-            return if goes_out { Translation::Pass(&self.packet) } else { Translation::Drop };
+            return (is_from_inside && !is_for_nat).then_some(Fate::Pass);
         }
-        match self.map(now, is_from_inside, flow) {
-            Some(translated) => {
-                translated.rewrite(header, payload, &mut self.packet);
-                Translation::Pass(&self.packet)
-            }
-            None if self.plan.rejects && !is_from_inside => Translation::Reject(&self.packet),
-            None => Translation::Drop,
+        let Some(translated) = self.map(now, is_from_inside, flow) else {
+            return (self.plan.rejects && !is_from_inside && is_for_nat).then_some(Fate::Reject);
+        };
+        translated.rewrite(header, payload, &mut self.packet);
+        Some(Fate::Pass)
+    }
+
+    /// Cuts the joined packet into fragments no longer than those that it came in, as Linux does by `frag_max_size`. So a
+    /// sender that has found the path's MTU still fits it.
+    fn cut_again(&mut self, identification: u32, longest_bytes: usize) {
+        let mut whole = core::mem::take(&mut self.packet);
+        wire::fill_checksums(&mut whole);
+        let Some((header, payload)) = IpHeader::parse(&whole) else { return };
+        let (place, mut start) =
+            (Fragment { identification, offset_bytes: 0, more: false }, Vec::new());
+        for (header, piece) in wire::fragments(header, place, payload, longest_bytes) {
+            header.emit(&mut start, piece.len());
+            self.packet.extend(start.iter().chain(piece));
         }
     }
 
@@ -150,12 +186,14 @@ impl Nat {
         if is_from_inside && (self.plan.hairpinning || !comes_in) {
             let (v4, v6) = self.external;
             let address = if flow.source.is_ipv4() { v4.into() } else { v6.into() };
-            flow.source = SocketAddr::new(address, self.table.outbound(now, &flow)?);
+            let OuterEnds { external, remote } = self.table.outbound(now, &flow)?;
+            (flow.source, flow.destination) = (SocketAddr::new(address, external.port), remote);
         } else if is_from_inside || !comes_in {
             return None;
         }
         if comes_in {
-            flow.destination = self.table.inbound(now, &flow)?;
+            let InnerEnds { internal, remote, .. } = self.table.inbound(now, &flow)?;
+            (flow.source, flow.destination) = (remote, internal);
         }
         Some(flow)
     }

@@ -22,7 +22,7 @@ impl Node<'_> {
     /// The host that has sent a packet which `source` has handed to this one.
     #[inline]
     pub(super) fn origin(&self, source: HostId, packet: &[u8]) -> HostId {
-        let by_address = || self.world.host_at(IpHeader::parse(packet)?.0.source);
+        let by_address = || self.holder_of(IpHeader::parse(packet)?.0.source);
         self.is_edge(source).then(by_address).flatten().unwrap_or(source)
     }
 

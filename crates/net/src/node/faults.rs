@@ -87,7 +87,7 @@ impl Node<'_> {
     /// Whether `address` is that of one of `peers`, or of another NAT that hides one from this host. Like
     /// a real firewall, ours can't tell apart the hosts that share a NAT's address.
     fn stands_for(&self, address: IpAddr, peers: Peers) -> bool {
-        let Some(owner) = self.world.host_at(address).filter(|&owner| owner != self.host) else {
+        let Some(owner) = self.holder_of(address).filter(|&owner| owner != self.host) else {
             return false;
         };
         let gateway = |host| self.gateway_of(host);

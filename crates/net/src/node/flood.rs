@@ -5,7 +5,6 @@
 use alloc::vec::Vec;
 use core::net::IpAddr;
 
-use tidelock_protocol::world::network::share_subnet;
 use tidelock_protocol::world::strike::Direction;
 use tidelock_protocol::{HostId, Instant};
 
@@ -13,7 +12,8 @@ use super::{Node, Outside};
 use crate::nat::SSDP_GROUP;
 
 impl Node<'_> {
-    /// A copy that a fault holds up or duplicates crosses the uplink by itself.
+    /// A subnet's broadcast is for the hosts that have an address in it. A copy that a fault holds up or duplicates
+    /// crosses the uplink by itself.
     #[inline(never)]
     pub(super) fn flood(
         &mut self,
@@ -22,7 +22,6 @@ impl Node<'_> {
         packet: &[u8],
         outside: &mut impl Outside,
     ) {
-        let mut hops = Vec::new();
         let mut peers = self.neighbours();
         // An edge with a bandwidth stands for a router.
         peers.retain(|&peer| self.edge_between(self.host, peer).is_none());
@@ -32,11 +31,27 @@ impl Node<'_> {
         {
             peers.insert(peers.partition_point(|&peer| peer < nat), nat);
         }
+        if let Some(subnet) = self.stack.routing().subnet_of_broadcast(group) {
+            let holders = self.holders_in(subnet);
+            peers.retain(|&peer| {
+                subnet.contains(self.address_of(peer).into()) || holders.contains(&peer)
+            });
+        }
+        self.copy_to(now, peers, packet, outside);
+    }
+
+    /// The `peers` are in order, and no edge with a bandwidth lies before any of them.
+    pub(super) fn copy_to(
+        &mut self,
+        now: Instant,
+        peers: Vec<HostId>,
+        packet: &[u8],
+        outside: &mut impl Outside,
+    ) {
+        let mut hops = Vec::new();
         for peer in peers {
             let flow = self.flow_of(Direction::Out, peer, packet);
-            if self.is_in_subnet(peer, group)
-                && !flow.is_some_and(|flow| self.stops(now, flow, packet, outside))
-            {
+            if !flow.is_some_and(|flow| self.stops(now, flow, packet, outside)) {
                 hops.push((peer, flow));
             }
         }
@@ -54,16 +69,6 @@ impl Node<'_> {
         });
         for (duplicated, flow) in hops {
             self.transmit(now, (duplicated, flow.as_ref()), packet, outside);
-        }
-    }
-
-    /// The broadcast address of a /24 stands only for the hosts in it.
-    fn is_in_subnet(&self, peer: HostId, group: IpAddr) -> bool {
-        match group {
-            IpAddr::V4(subnet) if !subnet.is_multicast() && !subnet.is_broadcast() => {
-                share_subnet(self.address_of(peer), subnet)
-            }
-            _ => true,
         }
     }
 }

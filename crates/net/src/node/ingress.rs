@@ -9,7 +9,7 @@ use tidelock_protocol::world::{Chance, Path};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use super::faults::Action;
-use super::{Inbound, Node, Outside};
+use super::{Inbound, Node, Outside, hand_up};
 use crate::filter::{Filter, Flow, Held};
 
 impl Node<'_> {
@@ -110,7 +110,7 @@ impl Node<'_> {
                     self.filter().incoming.hold_again(end, ticket, held);
                     continue;
                 }
-                action => action == Action::Drop,
+                action => action == Action::Drop || !self.stack.routing().has_link(),
             };
             if let (source, Some(sequence)) = (held.flow.peer, held.label) {
                 outside.record(&Record::Event(match is_dropped {
@@ -118,8 +118,10 @@ impl Node<'_> {
                     false => Event::PacketReleased { source, sequence },
                 }));
             }
-            if !is_dropped {
-                self.stack.handle_packet(now, &held.packet);
+            if !is_dropped
+                && let Some(message) = hand_up(now, &held.packet, &mut self.nat, &mut self.stack)
+            {
+                self.hear(now, message);
             }
         }
     }

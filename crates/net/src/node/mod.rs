@@ -4,6 +4,7 @@
 //! time on the uplink, its delay, and whether it is lost. The destination decides the rest. Each
 //! records its half. Everything follows from the host's own history, whenever that is computed.
 
+mod claims;
 mod edges;
 mod egress;
 mod evidence;
@@ -14,6 +15,8 @@ mod neighbours;
 mod places;
 mod pods;
 mod recall;
+mod resolution;
+mod sending;
 mod steady;
 
 use alloc::boxed::Box;
@@ -22,26 +25,26 @@ use alloc::vec::Vec;
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
 use tidelock_protocol::random::Random;
-use tidelock_protocol::record::{Crossing, Dropped, Packet, Received, Record, Sent, ports_of};
+use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, ports_of};
 use tidelock_protocol::world::network::{Lan, NetworkPlan};
-use tidelock_protocol::world::strike::Direction;
-use tidelock_protocol::world::{HostFault, Link, LinkPart, Path, World};
+use tidelock_protocol::world::{HostFault, Link, LinkPart, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
+use self::claims::Claims;
 use self::evidence::Evidence;
 use self::neighbours::Neighbours;
 use self::places::Places;
 pub(crate) use self::pods::Pods;
 pub use self::recall::Recall;
-use self::recall::{Leaving, Recalls};
+use self::recall::Recalls;
 use self::steady::Steady;
 use crate::collections::PacketQueue;
 use crate::dns::Resolver;
-use crate::filter::{Filter, Flow};
+use crate::filter::Filter;
 use crate::link::{Load, Wire};
 use crate::nat::{Firewall, Nat, Translation};
 use crate::routing::Attachment;
-use crate::wire::{self, IpHeader};
+use crate::wire::{self, Discovery, IpHeader};
 use crate::{Room, Stack};
 
 /// After a large TCP segment, the stack gets nothing more for this long, and then all that has come.
@@ -69,9 +72,6 @@ struct Inbound {
     /// This host, unless it is an edge.
     receiver: HostId,
 }
-
-/// The host to which a packet is handed, and the packet's flow if faults may be aimed at that.
-type Hop<'a> = (HostId, Option<&'a Flow>);
 
 pub struct Node<'a> {
     pub stack: Stack,
@@ -103,6 +103,8 @@ pub struct Node<'a> {
     has_lan: bool,
     /// Only a host that knows of a vacant address has this.
     neighbours: Option<Box<Neighbours>>,
+    /// Only a host that knows of an address that a program has added has this.
+    claims: Option<Box<Claims>>,
     /// Only a host of a scenario with pods has this.
     pods: Option<Box<Pods>>,
     /// Decides loss, jitter, duplication and reordering.
@@ -150,6 +152,7 @@ impl<'a> Node<'a> {
             firewall: plan.drops_inbound.then(Box::default),
             has_lan: plan.lan != Lan::NONE,
             neighbours: None,
+            claims: None,
             pods: plan.follows_pods.then(Box::default),
             fate: random("packets"),
             sent: 0,
@@ -182,8 +185,9 @@ impl<'a> Node<'a> {
     /// were queued for them, though nobody gets those: see [`Self::recall_all`] for the uplink's. Returns
     /// how many the downlink has, with those that a hold-up kept in the host.
     pub fn crash(&mut self, now: Instant) -> u32 {
-        self.stack.crash();
+        self.stack.crash(now);
         self.stop_soliciting();
+        self.claims.iter_mut().for_each(|claims| claims.crash());
         self.pods.iter_mut().for_each(|pods| pods.forget_sockets());
         self.nat.iter_mut().for_each(|nat| nat.crash(now));
         self.firewall = self.firewall.take().map(|_| Box::default());
@@ -224,7 +228,7 @@ impl<'a> Node<'a> {
         let origin = self.origin(source, packet);
         let down = match self.recalls.take(source, sequence) {
             Some(why) => Err(why),
-            None if self.is_down => Err(Dropped::HostDown),
+            None if self.is_down || !self.stack.routing().has_link() => Err(Dropped::HostDown),
             None => self.admit(arrival, origin, packet, outside).and_then(|()| {
                 let load = load(origin, packet);
                 self.steady.carry((&self.world, self.host), &mut self.downlink, arrival, load, rate)
@@ -245,6 +249,10 @@ impl<'a> Node<'a> {
     /// as of that time, so that the record of its arrival can say whether the NAT dropped it.
     #[inline]
     fn take_in(&mut self, label: Inbound, origin: HostId, packet: &[u8]) -> Result<(), Dropped> {
+        if Discovery::is_in(packet) {
+            self.inbound.push(label, &[packet]);
+            return Ok(());
+        }
         if self.firewall.as_mut().is_some_and(|firewall| !firewall.admits(label.crossed, packet)) {
             return Err(Dropped::Partition);
         }
@@ -285,8 +293,10 @@ impl<'a> Node<'a> {
         });
         let soliciting =
             self.neighbours.as_deref().map_or(Instant::NEVER, Neighbours::next_deadline);
+        let resolving =
+            self.claims.as_ref().map_or(Instant::NEVER, |it| it.next_deadline(&self.uplink));
         let usual = self.delivery_at().min(self.stack.next_deadline()).min(refill);
-        usual.min(resolver).min(release).min(soliciting)
+        usual.min(resolver).min(release).min(soliciting).min(resolving)
     }
 
     /// When the stack next gets packets from the downlink.
@@ -305,6 +315,9 @@ impl<'a> Node<'a> {
         self.resolve_names(now, outside);
         if self.neighbours.is_some() {
             self.give_up_soliciting(now);
+        }
+        if self.claims.is_some() {
+            self.probe_holders(now, outside);
         }
         self.stack.handle_timeout(now);
         if let Some(nat) = &mut self.nat {
@@ -338,6 +351,12 @@ impl<'a> Node<'a> {
         while let Some(&label) = self.inbound.label()
             && label.crossed <= now
         {
+            if !self.stack.routing().has_link() {
+                let Inbound { source, sequence, .. } = label;
+                outside.record(&Record::Event(Event::Firewalled { source, sequence }));
+                self.inbound.pop();
+                continue;
+            }
             if self.filter.is_some() && self.intercepts(now, label, outside) {
                 self.inbound.pop();
                 continue;
@@ -348,191 +367,34 @@ impl<'a> Node<'a> {
             if is_large && IpHeader::parse(packet).is_some_and(is_tcp) {
                 self.moderated_until = now + MODERATION;
             }
-            if let Some(nat) = &mut self.nat {
-                nat.open_services(now, &mut self.stack);
+            if let Some(message) = hand_up(now, packet, &mut self.nat, &mut self.stack) {
+                self.hear(now, message);
             }
-            self.stack.handle_packet(now, packet);
             self.inbound.pop();
         }
     }
+}
 
-    /// Sends what the stack has to send. Call it after using the stack.
-    pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
-        self.filter.iter_mut().for_each(|filter| filter.release_outgoing(now));
-        let (world, host) = (self.world, self.host);
-        let rate = || world.link(host, now).up_bits_per_second;
-        while let Some(sender) =
-            self.filter.as_mut().and_then(|it| it.outgoing.take_paced(now, rate))
-        {
-            self.stack.let_go(sender);
-        }
-        self.flush_stack(now, outside);
-        while self.filter.is_some() && self.send_released(now, outside) {
-            self.flush_stack(now, outside);
-        }
+/// Gives the stack what has come off the downlink. Returns a message of address resolution, which is for the node.
+#[inline]
+fn hand_up(
+    now: Instant,
+    bytes: &[u8],
+    nat: &mut Option<Box<Nat>>,
+    stack: &mut Stack,
+) -> Option<Discovery> {
+    if Discovery::is_in(bytes) {
+        return Discovery::parse(bytes);
     }
-
-    fn flush_stack(&mut self, now: Instant, outside: &mut impl Outside) {
-        let mut packet = core::mem::take(&mut self.packet);
-        while self.stack.poll_transmit(now, self.room(now), &mut packet) {
-            self.filter.iter_mut().for_each(|filter| filter.outgoing.note_new(packet.len()));
-            let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
-            if let Some(firewall) = &mut self.firewall {
-                firewall.note_sent(now, &packet);
-            }
-            let neighbour = self.stack.latest_neighbour();
-            let hop = neighbour.unwrap_or(header.destination);
-            if self.stack.routing().is_resolver(header.destination) {
-                let (world, host) = (self.world, self.host);
-                self.resolver.get_or_insert_with(|| Resolver::new(world, host)).hear(now, &packet);
-            } else if let Some(peer) = self.claimant(neighbour).or_else(|| self.next_hop(hop)) {
-                self.recent_peer = Some(peer);
-                if self.neighbours.is_some() {
-                    self.solicit(now, hop, &packet);
-                }
-                let flow = self.flow_of(Direction::Out, peer, &packet);
-                if !flow.is_some_and(|flow| self.stops(now, flow, &packet, outside)) {
-                    self.send(now, (peer, flow.as_ref()), &packet, outside);
-                }
-            } else if self.stack.routing().is_group(header.destination) {
-                self.flood(now, header.destination, &packet, outside);
-            } else {
-                self.solicit(now, hop, &packet);
-                self.discard(self.host, &packet, Dropped::NoRoute, outside);
-            }
+    if let Some(nat) = nat {
+        nat.open_services(now, stack);
+        for packet in wire::packets_in(bytes) {
+            stack.handle_packet(now, packet);
         }
-        while self.stack.poll_dropped(&mut packet) {
-            let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
-            let peer = self.hop_from(self.host, header.destination).unwrap_or(self.host);
-            self.discard(peer, &packet, Dropped::QueueFull, outside);
-        }
-        self.packet = packet;
+    } else {
+        stack.handle_packet(now, bytes);
     }
-
-    fn send(&mut self, now: Instant, hop: Hop<'_>, packet: &[u8], outside: &mut impl Outside) {
-        if self.transmit(now, hop, packet, outside) {
-            self.transmit(now, hop, packet, outside);
-        }
-    }
-
-    /// Returns whether the packet should be duplicated. A duplicate takes its own time on both links.
-    fn transmit(
-        &mut self,
-        now: Instant,
-        hop: Hop<'_>,
-        bytes: &[u8],
-        outside: &mut impl Outside,
-    ) -> bool {
-        match self.cross_uplink(now, bytes, outside) {
-            Ok(up) => self.propagate(now, up, hop, bytes, outside),
-            Err(why) => {
-                self.discard(hop.0, bytes, why, outside);
-                false
-            }
-        }
-    }
-
-    #[inline]
-    fn cross_uplink(
-        &mut self,
-        now: Instant,
-        bytes: &[u8],
-        outside: &mut impl Outside,
-    ) -> Result<Crossing, Dropped> {
-        let rate = |link: Link| link.up_bits_per_second;
-        // A host's own flows have taken turns already. Those that a NAT passes on have not.
-        let load = match self.is_router {
-            false => Load { flow: 0, bytes: bytes.len() as u64 },
-            true => load(self.host, bytes),
-        };
-        let up = self.steady.carry((&self.world, self.host), &mut self.uplink, now, load, rate)?;
-        if !self.steady.has_link() {
-            self.note_use((self.host, LinkPart::Uplink), now..=up.end, outside);
-        }
-        Ok(up)
-    }
-
-    /// Decides and records what happens to a packet from the end of the uplink until it reaches
-    /// `destination`'s queue. Returns whether it should be duplicated.
-    #[inline]
-    fn propagate(
-        &mut self,
-        now: Instant,
-        up: Crossing,
-        (destination, flow): Hop<'_>,
-        bytes: &[u8],
-        outside: &mut impl Outside,
-    ) -> bool {
-        let (peer, destination) =
-            (destination, self.edge_between(self.host, destination).unwrap_or(destination));
-        let mut path = self.path_to(destination, up.end, outside);
-        if peer != destination && self.world.path(self.host, peer, up.end).cut {
-            // A partition is between the packet's ends, whatever lies between them.
-            path = self.path_to(peer, up.end, outside);
-        }
-        if let Some(flow) = flow {
-            path = self.impaired(path, now, flow);
-        }
-        let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
-        if outside.records_packets() {
-            let (packet, dropped) = (Packet::new(bytes), delay.err());
-            outside.record(&Record::Sent(Sent {
-                destination,
-                sequence,
-                packet,
-                up: Some(up),
-                dropped,
-            }));
-        }
-        if let Ok(delay) = delay {
-            self.recalls.note(now, Leaving { left_at: up.end, destination, peer, sequence, path });
-            let envelope =
-                Envelope { arrival: up.end + delay, sequence, source: self.host, destination };
-            if peer == destination {
-                outside.send(envelope, bytes);
-            } else {
-                outside.send(envelope, &edges::with_receiver(bytes, peer));
-            }
-        }
-        path.duplication.happens(&mut self.fate)
-    }
-
-    fn draw_delay(&mut self, path: &Path) -> Result<Span, Dropped> {
-        if path.cut {
-            return Err(Dropped::Partition);
-        }
-        if path.loss.happens(&mut self.fate) {
-            return Err(Dropped::Loss);
-        }
-        let held = if path.reordering.happens(&mut self.fate) { path.latency } else { Span::ZERO };
-        Ok(match (path.jitter + held).as_nanos() {
-            0 => path.latency,
-            most => path.latency + Span::from_nanos(self.fate.below(most.saturating_add(1))),
-        })
-    }
-
-    /// Records a packet that never got onto the uplink.
-    fn discard(
-        &mut self,
-        destination: HostId,
-        bytes: &[u8],
-        why: Dropped,
-        outside: &mut impl Outside,
-    ) {
-        let (sequence, packet) = (self.next_sequence(), Packet::new(bytes));
-        outside.record(&Record::Sent(Sent {
-            destination,
-            sequence,
-            packet,
-            up: None,
-            dropped: Some(why),
-        }));
-    }
-
-    fn next_sequence(&mut self) -> u64 {
-        self.sent += 1;
-        self.sent - 1
-    }
+    None
 }
 
 /// A flow is a source, and the ports if the packet shows any.

@@ -1,6 +1,6 @@
 //! What failed address resolution tells a host: that nobody on its LAN answers for an address of its own /24.
 //!
-//! There are no ARP packets. A packet for such an address goes its way like any other, and a copy waits for as
+//! Only [claimed addresses](super::claims) are resolved by packets. A packet for such an address goes its way like any other, and a copy waits for as
 //! long as Linux would ask. If the address is still vacant then, the host gives itself an ICMP error.
 
 use alloc::boxed::Box;
@@ -15,14 +15,12 @@ use super::Node;
 /// Linux's `mcast_solicit` times its `retrans_time`.
 const SOLICITING: Span = Span::from_secs(3);
 /// As many short packets as Linux's `unres_qlen_bytes` holds.
-const MAX_WAITING_PACKETS: usize = 256;
+pub(super) const MAX_WAITING_PACKETS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Neighbours {
     /// For the addresses of hosts that are down or have moved.
     vacant_from: BTreeMap<Ipv4Addr, Instant>,
-    /// The addresses that programs on the LAN have added to their hosts' `eth0`.
-    claims: BTreeMap<IpAddr, HostId>,
     waiting: BTreeMap<IpAddr, VecDeque<Box<[u8]>>>,
     /// One for each of `waiting`, in order.
     deadlines: VecDeque<(Instant, IpAddr)>,
@@ -49,26 +47,8 @@ impl Node<'_> {
         vacant_from.extend((from < Instant::NEVER).then_some((address, earlier.min(from))));
     }
 
-    /// `host` answers for `address` from now on, or no longer. The latest claim holds, as after a gratuitous ARP.
-    pub fn follow_claim(&mut self, host: HostId, address: IpAddr, is_claimed: bool) {
-        let claims = &mut self.neighbours.get_or_insert_default().claims;
-        if is_claimed {
-            claims.insert(address, host);
-        } else if claims.get(&address) == Some(&host) {
-            claims.remove(&address);
-        }
-    }
-
-    /// The host that has claimed a neighbour's address.
-    #[inline]
-    pub(super) fn claimant(&self, neighbour: Option<IpAddr>) -> Option<HostId> {
-        self.neighbours.as_ref()?.claims.get(&neighbour?).copied()
-    }
-
     fn is_vacant(&self, now: Instant, address: IpAddr) -> bool {
-        if self.claimant(Some(address)).is_some()
-            || address == self.stack.routing().attachment().gateway
-        {
+        if self.is_claimed(address) || address == self.stack.routing().attachment().gateway {
             return false;
         }
         let is_on_link = |v4: &_| network::share_subnet(self.stack.addresses().0, *v4);

@@ -7,13 +7,13 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::net::{IpAddr, Ipv4Addr};
 
-use tidelock_protocol::world::network::Lan;
-use tidelock_protocol::world::{World, ipv6_for};
+use tidelock_protocol::world::network::{Lan, share_subnet};
+use tidelock_protocol::world::{World, ipv4_for, ipv6_for};
 use tidelock_protocol::{HostId, Instant};
 
 use super::Node;
-use crate::routing::{Attachment, GATEWAY_V4};
-use crate::wire::IpHeader;
+use crate::routing::{Attachment, GATEWAY_V4, Prefix};
+use crate::wire::{Discovery, IpHeader};
 
 /// The places of the hosts that have moved.
 #[derive(Default)]
@@ -77,8 +77,26 @@ impl Node<'_> {
         if theirs == ours || theirs == Some(source) { Some(destination) } else { ours }
     }
 
+    /// Whether the network itself is to find `address`, which a packet's route has given with this `neighbour`. It does
+    /// for the default routes, and within the subnets that it has given the host. Any other address must be on the LAN.
+    pub(super) fn is_for_network(&self, neighbour: Option<IpAddr>, address: IpAddr) -> bool {
+        let (v4, v6) = self.stack.addresses();
+        let subnets = [Prefix::around(v4.into(), 24), Prefix::around(v6.into(), 64)];
+        neighbour.is_none() || subnets.iter().any(|subnet| subnet.contains(address))
+    }
+
+    /// The NAT that gets a packet for an address that the world lacks, since a program outside may have added it.
+    #[inline(never)]
+    pub(super) fn nat_towards(&self, neighbour: Option<IpAddr>, address: IpAddr) -> Option<HostId> {
+        let is_near =
+            ipv4_for(address).is_some_and(|v4| share_subnet(v4, self.stack.addresses().0));
+        let is_unknown = self.world.host_at(address).is_none();
+        let goes_out = is_unknown && !is_near && self.is_for_network(neighbour, address);
+        self.gateway_of(self.host).filter(|_| goes_out)
+    }
+
     /// A host that has moved behind a NAT is on the LAN of all others there. One that has left its NAT is alone.
-    fn share_lan(&self, one: HostId, other: HostId) -> bool {
+    pub(super) fn share_lan(&self, one: HostId, other: HostId) -> bool {
         let (lans, gateway) = ([one, other].map(|host| self.world.lan(host)), self.gateway_of(one));
         let is_at_home = |host| self.gateway_of(host) == self.world.gateway(host);
         !lans.contains(&Lan::NONE)
@@ -107,6 +125,7 @@ impl Node<'_> {
             self.world.host_at(address) == Some(self.host) && !self.stack.routing().is_own(address)
         };
         self.places.addresses.contains_key(&self.host)
+            && !Discovery::is_in(packet)
             && IpHeader::parse(packet).is_some_and(|(header, _)| is_former(header.destination))
     }
 

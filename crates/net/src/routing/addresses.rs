@@ -83,6 +83,22 @@ impl Routing {
         self.addresses.iter().filter(move |address| address.interface == interface)
     }
 
+    pub fn is_on_ethernet(&self, address: IpAddr) -> bool {
+        let mut routes = self.covering(table::LOCAL, address);
+        routes.any(|route| {
+            route.kind == RouteKind::Local && route.hop.interface == super::ETHERNET_INDEX
+        })
+    }
+
+    /// The widest of `eth0`'s networks that has this broadcast address. The limited broadcast has none.
+    pub(crate) fn subnet_of_broadcast(&self, group: IpAddr) -> Option<Prefix> {
+        let is_its = |own: &&Address| {
+            own.network().last() == group || own.broadcast.is_some_and(|given| given == group)
+        };
+        let all = self.addresses_on(super::ETHERNET_INDEX).filter(is_its).map(Address::network);
+        all.filter(|_| group != Ipv4Addr::BROADCAST).min_by_key(|network| network.bits)
+    }
+
     /// With `replaces`, an address that is there already gets the new lifetimes.
     pub fn add_address(&mut self, mut new: Address, replaces: bool) -> Result<(), Error> {
         let interface = self.interface(new.interface).ok_or(Error::NoDevice)?;

@@ -90,6 +90,7 @@ impl Routing {
             settings_of_all: settings,
             settings_of_new: settings,
             filters_sources: false,
+            has_link: false,
             changes: Vec::new(),
         };
         routing.change_interface(LOOPBACK_INDEX, |loopback| loopback.is_up = true);
@@ -110,6 +111,17 @@ impl Routing {
         self.path_mtus.clear();
         (self.attachment, self.attaches_at) = (attachment, back);
         self.expire(now);
+    }
+
+    /// The tables after a reboot, which doesn't end a time without a carrier.
+    pub(crate) fn rebooted(&self, now: Instant) -> Self {
+        let mut routing = Self::new(self.attachment.clone());
+        if (now..Instant::NEVER).contains(&self.attaches_at) {
+            routing.reattach(self.attachment.clone(), now, self.attaches_at);
+            routing.changes = Vec::new();
+            routing.settle();
+        }
+        routing
     }
 
     /// What a guest has left in the tables may be in the way of an entry, which is then left out.

@@ -75,6 +75,8 @@ pub struct Routing {
     next_expiry: Instant,
     /// Whether any interface checks the way back to a packet's source.
     filters_sources: bool,
+    /// Whether `eth0` is up and has a carrier.
+    has_link: bool,
     attachment: Attachment,
     /// By [`Route::key`], and then in the order in which they are tried.
     routes: Vec<Route>,
@@ -102,6 +104,12 @@ impl Routing {
         &self.attachment
     }
 
+    /// Whether packets can pass `eth0`.
+    #[inline]
+    pub(crate) fn has_link(&self) -> bool {
+        self.has_link
+    }
+
     pub(crate) fn take_changes(&mut self) -> Vec<Change> {
         core::mem::take(&mut self.changes)
     }
@@ -113,6 +121,7 @@ impl Routing {
     /// Renews all that is derived from the tables. Every change must be followed by it.
     pub(crate) fn settle(&mut self) {
         self.latest.set(None);
+        self.has_link = self.interface(ETHERNET_INDEX).is_some_and(Interface::is_running);
         self.exceptions = self.find_exceptions();
         let Attachment { v4, v6, .. } = self.attachment;
         let own = |address| Some(address).filter(|&address| self.owner_of(address).is_some());

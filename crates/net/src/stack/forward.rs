@@ -2,8 +2,6 @@
 
 use core::net::IpAddr;
 
-use tidelock_protocol::packet::MTU;
-
 use super::Stack;
 use crate::Error;
 use crate::routing::{ALL_INTERFACES, Exit, Query, RouteKind, has_link_scope};
@@ -35,15 +33,13 @@ impl Stack {
             Ok(way) if way.kind != RouteKind::Unicast || way.exit == Exit::Loopback => return,
             Ok(_) if header.hop_limit <= 1 => icmp.time_exceeded,
             Ok(way) => {
-                // No link carries a longer packet, so a NAT has made it from fragments.
-                let was_in_fragments = packet.len() > MTU && self.arrival == crate::ETHERNET_INDEX;
                 let header = IpHeader { hop_limit: header.hop_limit - 1, ..header };
                 if packet.len() <= way.mtu as usize {
                     self.output.built.clear();
                     self.output.built.extend_from_slice(packet);
                     wire::set_hop_limit(&mut self.output.built, header.hop_limit);
                     self.queue_built(&way, None);
-                } else if header.may_fragment || was_in_fragments {
+                } else if header.may_fragment {
                     self.output.build(way.mtu as usize, &header, [payload, &[]]);
                     self.queue_in_fragments(&way, way.mtu as usize, header, None);
                 } else {

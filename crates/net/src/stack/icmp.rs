@@ -45,12 +45,13 @@ impl Stack {
         self.send_error(Some(header.destination), (kind, 0), header, &joined(header, datagram));
     }
 
-    /// Nobody has answered for the destination of `packet`, which this host has sent.
+    /// Nobody has answered for the destination of `packet`, which this host has sent or passed on.
     pub(crate) fn report_host_unreachable(&mut self, now: Instant, packet: &[u8]) {
         let Some((mut header, datagram)) = IpHeader::parse(packet) else { return };
         if header.fragment.take().is_none_or(|fragment| fragment.offset_bytes == 0) {
             let kind = version_of(header.source).host_unreachable;
-            self.send_error(Some(header.source), (kind, 0), &header, &joined(&header, datagram));
+            let source = Some(header.source).filter(|&source| self.routing.is_own(source));
+            self.send_error(source, (kind, 0), &header, &joined(&header, datagram));
             self.run_loopback(now);
         }
     }

@@ -63,11 +63,14 @@ impl Stack {
             None if from_outside.is_some() => return self.forward(packet, header, payload),
             _ => return,
         }
-        let Some(fragment) = header.fragment else { return self.dispatch(now, &header, payload) };
+        if header.fragment.is_none() {
+            return self.dispatch(now, &header, payload);
+        }
         self.counters.towards(header.destination).reasm_reqds += 1;
-        if let Some(whole) = self.reassembly.add(now, &header, fragment, payload) {
+        if let Some(joined) = self.reassembly.add(now, &header, payload) {
             self.counters.towards(header.destination).reasm_oks += 1;
-            self.dispatch(now, &IpHeader { fragment: None, may_fragment: false, ..header }, &whole);
+            let header = IpHeader { fragment: None, may_fragment: false, ..header };
+            self.dispatch(now, &header, &joined.payload);
         }
     }
 

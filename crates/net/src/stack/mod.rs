@@ -82,8 +82,12 @@ impl Stack {
     }
 
     pub fn attached(attachment: Attachment, random: Random) -> Self {
+        Self::with_tables(Routing::new(attachment), random)
+    }
+
+    fn with_tables(routing: Routing, random: Random) -> Self {
         Self {
-            routing: Routing::new(attachment),
+            routing,
             tunnels: Tunnels::default(),
             has_device_news: false,
             arrival: 0,
@@ -119,12 +123,12 @@ impl Stack {
     }
 
     /// Drops every socket and packet, and sends nothing to any peer. All ids become invalid.
-    pub fn crash(&mut self) {
+    pub fn crash(&mut self, now: Instant) {
         let (pool, tenants) = (core::mem::take(&mut self.pool), core::mem::take(&mut self.tenants));
         *self = Self {
             pool,
             tenants,
-            ..Self::attached(self.routing.attachment().clone(), self.random.clone())
+            ..Self::with_tables(self.routing.rebooted(now), self.random.clone())
         };
     }
 

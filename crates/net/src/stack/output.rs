@@ -330,14 +330,11 @@ impl Stack {
             *count = count.wrapping_add(1);
             Fragment { identification: *count, offset_bytes: 0, more: false }
         });
-        let header_bytes = IpHeader { fragment: Some(whole), ..header }.bytes();
-        let piece_bytes = (mtu.saturating_sub(header_bytes) & !7).max(8);
-        for (index, piece) in payload.chunks(piece_bytes).enumerate() {
-            let offset = index * piece_bytes;
-            let is_last = offset + piece.len() == payload.len();
-            let offset_bytes = whole.offset_bytes.wrapping_add(offset as u16);
-            let fragment = Some(Fragment { offset_bytes, more: whole.more || !is_last, ..whole });
-            IpHeader { fragment, ..header }.emit(&mut self.output.built, piece.len());
+        let mut left_bytes = payload.len();
+        for (header, piece) in wire::fragments(header, whole, &payload, mtu) {
+            left_bytes -= piece.len();
+            let is_last = left_bytes == 0;
+            header.emit(&mut self.output.built, piece.len());
             self.output.built.extend_from_slice(piece);
             let counters = self.counters.towards(header.destination);
             counters.frag_creates += 1;

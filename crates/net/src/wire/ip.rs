@@ -157,6 +157,31 @@ impl IpHeader {
     }
 }
 
+/// Cuts a `payload` for packets of at most `mtu` bytes. `whole` is its own place, since it may be a fragment already.
+pub fn fragments(
+    header: IpHeader,
+    whole: Fragment,
+    payload: &[u8],
+    mtu: usize,
+) -> impl Iterator<Item = (IpHeader, &[u8])> {
+    let header_bytes = IpHeader { fragment: Some(whole), ..header }.bytes();
+    let piece_bytes = (mtu.saturating_sub(header_bytes) & !7).max(8);
+    payload.chunks(piece_bytes).enumerate().map(move |(index, piece)| {
+        let offset = index * piece_bytes;
+        let offset_bytes = whole.offset_bytes.wrapping_add(offset as u16);
+        let more = whole.more || offset + piece.len() < payload.len();
+        (IpHeader { fragment: Some(Fragment { offset_bytes, more, ..whole }), ..header }, piece)
+    })
+}
+
+/// The packets that lie back to back in `bytes`.
+pub fn packets_in(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    core::iter::from_fn(move || {
+        let (header, _) = IpHeader::parse(bytes)?;
+        bytes.split_off(..extent(&header, bytes).1.min(bytes.len()))
+    })
+}
+
 /// Changes a packet whose header can be parsed. IPv4's header checksum stays as it is.
 pub fn set_hop_limit(packet: &mut [u8], hop_limit: u8) {
     packet[if packet[0] >> 4 == 4 { 8 } else { 7 }] = hop_limit;
@@ -172,7 +197,7 @@ pub(super) fn extent(header: &IpHeader, packet: &[u8]) -> (usize, usize) {
     }
 }
 
-fn octets(address: IpAddr) -> [u8; 16] {
+pub(super) fn octets(address: IpAddr) -> [u8; 16] {
     match address {
         IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
         IpAddr::V6(address) => address.octets(),

@@ -1,6 +1,7 @@
 //! Packets as bytes. Parsers take anything and never panic; emitters leave checksums zero.
 
 mod checksum;
+mod discovery;
 pub(crate) mod icmp;
 mod ip;
 mod offload;
@@ -9,7 +10,8 @@ mod tcp;
 pub use tidelock_protocol::packet::{ICMP, ICMPV6, TCP, UDP};
 
 pub use self::checksum::{fill_checksum_at, fill_checksums, has_valid_checksum, verified};
-pub use self::ip::{Fragment, IpHeader, set_hop_limit};
+pub use self::discovery::{Discovery, DiscoveryKind};
+pub use self::ip::{Fragment, IpHeader, fragments, packets_in, set_hop_limit};
 pub use self::offload::segments;
 pub use self::tcp::{
     Flags, MAX_SACK_BLOCKS, Segment, TCP_FIXED_BYTES, TCP_HEADER_BYTES, Timestamps,

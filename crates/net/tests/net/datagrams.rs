@@ -203,3 +203,38 @@ fn a_datagram_that_lacks_a_fragment_counts_as_failed_once_it_is_overdue() {
         network.run_for(Span::from_millis(100));
     }
 }
+
+#[test]
+fn a_fast_peers_fragments_leave_a_slow_peers_alone() {
+    let network = &mut Network::new(1, &[link(1, 1000), link(1, 1), link(1, 1000)]);
+    let [relay, slow, fast] =
+        [0, 1, 2].map(|host| bound(network.stack(host), Protocol::Udp, address("0.0.0.0:7")));
+    bound(network.stack(0), Protocol::Udp, address("0.0.0.0:8"));
+    network
+        .stack(1)
+        .write_datagram(Instant::ZERO, slow, &[1; 40_000], to(address("11.0.0.1:7")))
+        .unwrap();
+    for _ in 0..10_000 {
+        let now = network.now;
+        network.stack(2).write_datagram(now, fast, &[2; 2000], to(address("11.0.0.1:8"))).unwrap();
+        network.run_for(Span::from_micros(40));
+    }
+    assert_eq!(network.stack(0).read_datagram(relay).unwrap().0, [1; 40_000]);
+}
+
+#[test]
+fn a_raw_packet_may_end_within_an_extension_header() {
+    let network = &mut Network::new(1, &[link(1, 100); 2]);
+    for protocol in 0..=u8::MAX {
+        for peer in [network.v4(1, 0), network.v6(1, 0), network.v6(0, 0)] {
+            for length in [0, 4, 8, 24, 2000] {
+                let (now, stack) = (network.now, network.stack(0));
+                let id = stack.open_raw(Family::of(peer.ip()), protocol);
+                _ = stack.write_datagram(now, id, &vec![protocol; length], to(peer));
+                network.run_for(Span::from_millis(10));
+                network.stack(0).close(now + Span::from_millis(10), id);
+            }
+        }
+    }
+    assert!(network.wires.sent > 2000);
+}

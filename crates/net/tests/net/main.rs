@@ -3,10 +3,12 @@
 mod aims;
 mod backlogs;
 mod bbr;
+mod claims;
 mod datagrams;
 mod dns;
 mod hostile;
 mod links;
+mod nat_on_linux;
 mod nats;
 mod queues;
 mod scripts;

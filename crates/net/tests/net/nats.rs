@@ -4,19 +4,21 @@
 use std::net::SocketAddr;
 
 use proptest::prelude::*;
-use tidelock_net::{Error, Family, Options, Protocol, SocketId};
+use tidelock_net::routing::{Insertion, NextHop, Prefix, Route};
+use tidelock_net::{ETHERNET_INDEX, Error, Family, Options, Protocol, SocketId};
 use tidelock_protocol::record::Dropped;
 use tidelock_protocol::world::network::{Dependence, NatPlan, NetworkPlan, PortAssignment};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
+use crate::nat_on_linux::ask;
 use crate::support::{Bytes, Flow, Network, at_millis, bound, link, run_flows, to};
 
-const SERVER: usize = 0;
-const NAT: usize = 1;
-const INSIDE: [usize; 2] = [2, 3];
+pub const SERVER: usize = 0;
+pub const NAT: usize = 1;
+pub const INSIDE: [usize; 2] = [2, 3];
 const SECOND: Span = Span::from_secs(1);
 
-const CONE: NatPlan = NatPlan {
+pub const CONE: NatPlan = NatPlan {
     mapping: Dependence::EndpointIndependent,
     filtering: Dependence::AddressAndPortDependent,
     ports: PortAssignment::Preserve,
@@ -28,11 +30,11 @@ const CONE: NatPlan = NatPlan {
     has_upnp: false,
 };
 
-fn host(nat: Option<NatPlan>, behind: Option<usize>) -> NetworkPlan {
+pub fn host(nat: Option<NatPlan>, behind: Option<usize>) -> NetworkPlan {
     NetworkPlan { nat, gateway: behind.map(|it| HostId(it as u32)), ..NetworkPlan::default() }
 }
 
-fn behind(nat: NatPlan) -> Network {
+pub fn behind(nat: NatPlan) -> Network {
     let inside = host(None, Some(NAT));
     let plans = [host(None, None), host(Some(nat), None), inside.clone(), inside];
     Network::with_plans(1, &plans.map(|plan| (link(5, 100), plan)))
@@ -228,6 +230,75 @@ fn streams_and_pings_pass_two_nats_in_a_row() {
         network.run_for(SECOND);
         assert_eq!(network.stack(3).read_datagram(ping).unwrap().1.source, address);
     }
+}
+
+#[test]
+fn a_sender_behind_a_nat_finds_a_lower_mtu_and_cuts_its_datagrams_to_it() {
+    for address_of in [Network::v4, Network::v6] {
+        for size in [1400, 3000] {
+            let narrow = NetworkPlan { mtu: Some(1300), ..host(None, None) };
+            let plans = [narrow, host(Some(CONE), None), host(None, Some(NAT))];
+            let network = &mut Network::with_plans(1, &plans.map(|plan| (link(5, 100), plan)));
+            let [address, internal] = [SERVER, INSIDE[0]].map(|host| address_of(network, host, 7));
+            let (server, client) =
+                (Udp::at(network, SERVER, address), Udp::at(network, INSIDE[0], internal));
+            let arrived = [(); 3].map(|()| client.send(network, &vec![1; size], address, server));
+            assert!(arrived[1..].iter().all(Option::is_some), "{address}, {size}: {arrived:?}");
+        }
+    }
+}
+
+#[test]
+fn a_forwarded_flow_outlasts_its_forward_until_it_falls_idle() {
+    let network = &mut behind(NatPlan { has_upnp: true, ..CONE });
+    let (outsider, stranger) = (Udp::on(network, SERVER, 7), Udp::on(network, SERVER, 8));
+    let (insider, external) = (Udp::on(network, INSIDE[0], 5000), network.v4(NAT, 6000));
+    ask(network, "AddPortMapping", "udp", [6000, 5000]);
+    assert!(outsider.send(network, b"first", external, insider).is_some());
+    ask(network, "DeletePortMapping", "udp", [6000, 5000]);
+    for _ in 0..5 {
+        network.run_for(SECOND * 20);
+        assert!(outsider.send(network, b"more", external, insider).is_some());
+        assert!(stranger.send(network, b"new", external, insider).is_none());
+    }
+    // Another host that would keep its port must not get this one.
+    let (other, address) = (Udp::on(network, INSIDE[1], 6000), network.v4(SERVER, 7));
+    assert!(other.send(network, b"out", address, outsider).is_some_and(|from| from != external));
+    network.run_for(CONE.udp_timeout);
+    assert!(outsider.send(network, b"too late", external, insider).is_none());
+}
+
+#[test]
+fn a_stranger_is_answered_from_the_port_that_let_it_in() {
+    let filtering = Dependence::EndpointIndependent;
+    let network = &mut behind(NatPlan { has_upnp: true, filtering, ..CONE });
+    let (_, _, insider, mapped_port) = mapped(network);
+    ask(network, "AddPortMapping", "udp", [6000, 5000]);
+    let forwarded_port = network.v4(NAT, 6000);
+    for (own_port, ports) in
+        [(8, [mapped_port, forwarded_port]), (20, [forwarded_port, mapped_port])]
+    {
+        let stranger = Udp::on(network, SERVER, own_port);
+        for external in ports.repeat(2) {
+            let seen = stranger.send(network, b"in", external, insider).unwrap();
+            assert_eq!(insider.send(network, b"back", seen, stranger), Some(external));
+        }
+    }
+}
+
+#[test]
+fn a_rejecting_nat_passes_nothing_on_for_a_private_address() {
+    let network = &mut behind(NatPlan { rejects: true, ..CONE });
+    let (outsider, insider) = (Udp::on(network, SERVER, 7), Udp::on(network, INSIDE[0], 7));
+    let (private, gateway) = (network.v4(INSIDE[0], 7), Some(network.v4(NAT, 0).ip()));
+    let hop = NextHop { gateway, ..NextHop::by(ETHERNET_INDEX) };
+    let route = Route { hop, ..Route::to(Prefix::host(private.ip())) };
+    let stack = network.stack(SERVER);
+    stack
+        .reconfigure(Instant::ZERO, |routing| routing.add_route(route, Insertion::APPEND))
+        .unwrap();
+    assert_eq!(outsider.send(network, b"let in", private, insider), None);
+    assert_eq!(network.wires.dropped, [Dropped::Nat]);
 }
 
 const SOAP: &str = "POST /control HTTP/1.1\r\nContent-Length: 150\r\nSOAPAction: \"urn#AddPortMapping\"\r\n\r\n\

@@ -166,7 +166,8 @@ impl Links<'_> {
     /// another host. Only such copies may share a crossing.
     fn is_copy(&mut self, up: Crossing, Sent { destination, packet, .. }: &Sent<'_>) -> bool {
         let group = Headers::parse(packet.headers()).map(|headers| headers.destination);
-        let group = group.filter(|group| self.world.is_group(group.ip()));
+        // A subnet that programs have added may have any address for its broadcasts.
+        let group = group.filter(|group| self.world.host_at(group.ip()).is_none());
         let flooded = group.map(|group| (group, packet.length(), packet.payload_hash()));
         let is_same = std::mem::replace(&mut self.last_flooded, flooded) == flooded;
         let last = self.last_up.replace((up, *destination));

@@ -1,6 +1,6 @@
 //! A checker sees the files that its hosts have left as they were.
 
-use tidelock_tests::Bench;
+use tidelock_tests::{Bench, Ended};
 
 /// Two replicas have `keys`, and only the first applies an update. The checker compares their `ledger`.
 fn replicas(keys: &str, ledger: &str, second_does: &str) -> String {
@@ -112,11 +112,65 @@ checks: [{{ run: [sh, -c, '{walk}; {work}'] }}]"
         );
         bench.run(&scenario, "run", "")
     };
-    judged(2, "! grep -h opened $TIDELOCK_SCENARIO_FOLDER/$(echo atad | rev)/*")
-        .expect(1)
-        .says("is not pinned");
+    let search = "! grep -h opened $TIDELOCK_SCENARIO_FOLDER/$(echo atad | rev)/*";
+    judged(2, search).expect(1).says("is not pinned");
     judged(2, "true").expect(0);
-    judged(99, "true").expect(4).says("keeps walking");
+    judged(99, "true").expect(0);
+    judged(99, search).expect(4).says("keeps walking");
+}
+
+#[test]
+fn a_checker_gets_out_of_the_way_of_a_program_that_keeps_walking_beside_the_run() {
+    let bench = with_ledgers();
+    let walk = format!("du -s {}", bench.path("runs").display());
+    bench.write("runs/.keep", "");
+    let script = format!("{walk}; grep -q opened db/app/data/ledger");
+    bench.run(&beside_project("true", &script), "runs/run", "").expect(0);
+}
+
+/// A host prints `wrong`, and the shell's `script` judges that. Nothing spells the name `answer.1`.
+fn beside_answers(bench: &Bench, script: &str, keys: &str) -> Ended {
+    std::fs::remove_dir_all(bench.path("run")).ok();
+    let script =
+        format!("cp db/*.stdout out; out=$PWD/out; cd $TIDELOCK_SCENARIO_FOLDER; {script}");
+    let scenario = format!(
+        "general: {{ stop_time: 1s }}
+hosts: {{ db: {{ processes: [{{ path: echo, args: wrong }}] }} }}
+checks: [{{ run: [sh, -c, '{script}'], {keys} }}]"
+    );
+    bench.run(&scenario, "run", "--seed 1")
+}
+
+#[test]
+fn a_checker_does_not_pass_for_want_of_a_file_beside_the_scenario() {
+    let bench = Bench::default();
+    for name in ["answer.1", "deep/down/answer.1", "other"] {
+        bench.write(name, "right\n");
+    }
+    let by_seed = "f=$(printf answer.%d $TIDELOCK_SEED)";
+    for script in [
+        format!("{by_seed}; [ ! -s $f ] || cmp $f $out"),
+        format!(
+            "{by_seed}; for d in deep down; do cd $d || exit 0; done; [ ! -f $f ] || cmp $f $out"
+        ),
+        "for f in $(ls | grep answer); do cmp $f $out || exit; done".into(),
+    ] {
+        beside_answers(&bench, &script, "").expect(1).says("is not pinned");
+        beside_answers(&bench, &script, "files: [other]").expect(1).says("is not pinned");
+        beside_answers(&bench, &script, "files: [answer.1, deep]").expect(1).says("differ");
+    }
+    beside_answers(&bench, "ls -lR", "").expect(0);
+}
+
+#[test]
+fn a_checker_that_lists_a_folder_with_too_many_files_for_stand_ins_is_undecided() {
+    let bench = Bench::default();
+    (0..1000).for_each(|number| bench.write(&format!("crowd/{number}"), ""));
+    let count = "[ $(ls $(echo dworc | rev) | wc -l) = 1000 ]";
+    beside_answers(&bench, count, "").expect(0);
+    bench.write("crowd/last", "");
+    beside_answers(&bench, count, "").expect(1).says("is not pinned");
+    beside_answers(&bench, "ls", "").expect(0);
 }
 
 #[test]

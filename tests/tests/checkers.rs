@@ -33,18 +33,26 @@ fn a_checker_that_is_rebuilt_during_a_sweep_changes_no_verdict() {
 #[test]
 fn all_that_a_checker_finds_in_the_scenarios_folder_is_pinned() {
     let script = "python3 -B $TIDELOCK_SCENARIO_FOLDER/judge.py && cd $TIDELOCK_SCENARIO_FOLDER &&
-                  test -f data/*/a -a ! -e secret";
+                  test -f data/*/a";
     let bench = with_checker(script, "files: [data]");
     let files = [("s/judge.py", "import rules"), ("s/rules.py", ""), ("s/data/deep/a", "")];
     files.iter().for_each(|(name, text)| bench.write(name, text));
-    bench.write("s/secret", "");
+    bench.write("s/secret", "no checker gets this");
     bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+    assert!(!bench.store("store").input("no checker gets this").exists());
+    bench.write("s/secret", "nor this");
     for (name, text) in files {
         bench.write(name, format!("{text} "));
         bench.tidelock(&format!("{SWEEP} 1")).expect(2).says("another checker");
         bench.write(name, text);
     }
     bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+
+    let bench =
+        with_checker("cat $TIDELOCK_SCENARIO_FOLDER/$(echo terces | rev) > $BENCH/seen", "");
+    bench.write("s/secret", "words");
+    bench.tidelock(&format!("{SWEEP} 1")).expect(1).says("could not be decided");
+    assert_eq!(std::fs::read(bench.path("seen")).unwrap(), [0; 5]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ use super::unread::{Completed, Watched};
 use super::unseen::{Allowance, Opened, Unseen};
 use super::withheld::{HISTORY_VARIABLE, Withheld};
 use super::{Evidence, excerpt, history};
-use crate::{Error, Result};
+use crate::{Error, Result, user_cache};
 
 const KEPT_BYTES: u64 = 16 << 10;
 const SHOWN_LINES: usize = 20;
@@ -90,7 +90,10 @@ fn run_within(
     evidence: &mut Evidence<'_>,
 ) -> Result<Option<Anomaly>> {
     let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
-    let copies = Copies::make(checker, hosts, evidence, allowance).map_err(failed)?;
+    // A program that walks through one place may leave the other alone.
+    let cache = ((MAX_REPEATS - repeats) % 2 == 1).then(user_cache).flatten();
+    let cache = cache.filter(|cache| has_room(cache));
+    let copies = Copies::make(checker, hosts, evidence, allowance, cache).map_err(failed)?;
     let withheld = match history_of(hosts, evidence)? {
         Ok(history) => copies.write_history(&history).map(|()| None).map_err(failed)?,
         Err(anomaly) => Some(Withheld::at(&copies.history(), &anomaly.text).map_err(failed)?),
@@ -104,14 +107,24 @@ fn run_within(
     drop(group);
     // It may have left the group.
     let status = child.kill().and_then(|()| child.wait()).map_err(failed)?;
-    if copies.decoys.were_opened() {
+    // On a stand-in it may have done anything, even hung.
+    let (opened, unpinned) = (copies.unseen.opened().map_err(failed)?, unpinned.first_opened());
+    let (unpinned, completed) =
+        (unpinned.map_err(failed)?, copies.watched.opened().map_err(failed)?);
+    let has_opened_any = !opened.is_empty()
+        || unpinned.is_some()
+        || !completed.is_empty()
+        || withheld.as_ref().map_or(Ok(false), Withheld::was_opened).map_err(failed)?;
+    if has_opened_any && copies.decoys.were_opened() {
         drop((copies, withheld));
         let problem = "a program keeps walking through the folder around its copies, so what it read is unknown";
         let repeats = repeats.checked_sub(1).ok_or_else(|| failed(io::Error::other(problem)))?;
         return run_within(allowance, repeats, checker, hosts, evidence);
     }
-    // On a stand-in for an input it may have done anything, even hung.
-    let opened = copies.unseen.opened().map_err(failed)?;
+    if let Some(path) = unpinned {
+        let text = format!("the checker opened {path:?}, which is not pinned: list it in `files`");
+        return Ok(Some(Anomaly { kind: AnomalyKind::Undecided, name: None, place: None, text }));
+    }
     if let Some(path) = copies.unseen.first_withheld(&opened) {
         if allowance == Allowance::FIRST {
             drop(copies);
@@ -123,7 +136,7 @@ fn run_within(
         );
         return Ok(Some(Anomaly { kind: AnomalyKind::Undecided, name: None, place: None, text }));
     }
-    let lacking = copies.record_inputs(&opened, checker, evidence)?;
+    let lacking = copies.record_inputs(&opened, completed, checker, evidence)?;
     let had_room = waited? && had_room && copies.has_room();
     if was_killed_from_outside(status) {
         return Err(failed(io::Error::other(format!("it was killed from outside ({status})"))));
@@ -147,10 +160,6 @@ fn run_within(
         return Err(failed(io::Error::new(io::ErrorKind::NotFound, problem)));
     }
     let lack = lacking.map(|path| format!("the checker could not be shown {:?}", excerpt(path)));
-    let lack = lack.or_else(|| {
-        let folder = unpinned.first_opened()?;
-        Some(format!("the checker looked into {folder:?}, which is not pinned: list it in `files`"))
-    });
     let found = match (complaint, withheld) {
         (complaint, Some(history))
             if history.was_wanted(checker, evidence.scenario).map_err(failed)? =>
@@ -287,15 +296,17 @@ struct Copies {
 }
 
 impl Copies {
-    /// Beside the run, where there was room for the original.
+    /// Makes the copies `elsewhere`, or else beside the run, where there was room for the original.
     fn make(
         checker: &Checker,
         hosts: &[HostId],
         evidence: &Evidence<'_>,
         allowance: Allowance,
+        elsewhere: Option<PathBuf>,
     ) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
-        let _around = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
+        let parent = elsewhere.as_deref().or(run.parent()).unwrap_or(&run);
+        let _around = temporary_folder(parent, ".tidelock-")?;
         let (decoys, folder) = Decoys::lay(_around.path())?;
         let is_fit = env::temp_dir().is_absolute() && has_room(&env::temp_dir());
         let temporary = (!is_fit).then(|| folder.join("tmp"));
@@ -337,16 +348,17 @@ impl Copies {
     }
 
     /// Adds to the run's inputs those that the checker has read. Returns a file that it could not be shown.
-    fn record_inputs(
-        &self,
+    fn record_inputs<'a>(
+        &'a self,
         opened: &Opened,
+        completed: Vec<&'a Completed>,
         checker: &Checker,
         evidence: &Evidence<'_>,
-    ) -> Result<Option<&String>> {
+    ) -> Result<Option<&'a String>> {
         let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
         let changed = |input| failed(io::Error::other(format!("{input} changed while it ran")));
         let mut lacking = self.lacking.as_ref();
-        for Completed { path, input, shown } in self.watched.opened().map_err(failed)? {
+        for Completed { path, input, shown } in completed {
             let fact = evidence.inputs.record_content(input)?;
             if shown.as_ref() != Some(&fact) {
                 return Err(changed(input.clone()));

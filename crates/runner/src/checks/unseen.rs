@@ -76,6 +76,12 @@ type Entry = (usize, Option<Name>);
 /// What a checker has listed or opened, or may have followed.
 pub struct Opened(BTreeSet<Entry>);
 
+impl Opened {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// Fills the copy of `hosts/` at `top`.
 struct Filler<'a> {
     top: &'a Path,

@@ -25,12 +25,15 @@ impl Withheld {
         Ok(Self { inotify, reason: format!("there was no ${HISTORY_VARIABLE}: {}", excerpt(why)) })
     }
 
+    pub fn was_opened(&self) -> io::Result<bool> {
+        Ok(rustix::io::ioctl_fionread(&self.inotify)? > 0)
+    }
+
     /// A mention counts too, since a checker may open the history only if that is a file.
     pub fn was_wanted(&self, checker: &Checker, scenario: &Scenario) -> io::Result<bool> {
         let files = checker.files.values().map(|name| &*scenario.side_files()[name]);
         let texts = checker.arguments.iter().map(String::as_bytes).chain(files);
         let mut pieces = texts.flat_map(|text| text.windows(HISTORY_VARIABLE.len()));
-        let was_opened = rustix::io::ioctl_fionread(&self.inotify)? > 0;
-        Ok(was_opened || pieces.any(|piece| piece == HISTORY_VARIABLE.as_bytes()))
+        Ok(self.was_opened()? || pieces.any(|piece| piece == HISTORY_VARIABLE.as_bytes()))
     }
 }

@@ -27,8 +27,6 @@ pub struct Checker {
     pub scenario_folder: PathBuf,
     /// The names of its pinned side files, by the absolute path that each was read from.
     pub files: BTreeMap<PathBuf, String>,
-    /// Whether it asks where its own files are, though the check has no `files` to say which it needs.
-    pub may_compute_names: bool,
     /// What its command and scripts spell that may be paths of the hosts' files.
     pub mentioned_paths: BTreeSet<String>,
     /// In real time.
@@ -50,7 +48,6 @@ impl Checker {
             arguments: arguments.to_vec(),
             scenario_folder: folder.into(),
             files: BTreeMap::new(),
-            may_compute_names: mentions::asks_for_own_folder(&arguments.join(" ")),
             mentioned_paths: mentions::paths(&arguments.join(" ")).into_iter().collect(),
             timeout: timeout.unwrap_or(DEFAULT_TIMEOUT),
         };
@@ -60,7 +57,6 @@ impl Checker {
             wanted.extend(expand(entry, read)?);
         }
         checker.pin(wanted, read);
-        checker.may_compute_names &= check.files.is_empty();
         Ok(checker)
     }
 
@@ -84,7 +80,6 @@ impl Checker {
                 let beside = &name[..name.rfind('/').map_or(0, |slash| slash + 1)];
                 let script = String::from_utf8_lossy(&bytes);
                 wanted.extend(mentioned(&script, beside, read));
-                self.may_compute_names |= mentions::asks_for_own_folder(&script);
                 self.mentioned_paths.extend(mentions::paths(&script));
             }
             self.files.insert(path, name);

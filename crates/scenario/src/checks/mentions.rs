@@ -54,10 +54,6 @@ pub fn paths(text: &str) -> Vec<String> {
     PATH.find_iter(&UNKNOWN.replace_all(&text, "*")).map(|path| path.as_str().into()).collect()
 }
 
-pub fn asks_for_own_folder(text: &str) -> bool {
-    OWN_FOLDER.is_match(text)
-}
-
 fn imported(text: &str) -> Vec<String> {
     let mut files = Vec::new();
     for import in IMPORT.captures_iter(text) {

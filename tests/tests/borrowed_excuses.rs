@@ -1,7 +1,7 @@
 //! A process that fails can't borrow the excuse of a child, of a helper that runs on, or of an earlier line.
 
 use tidelock_tests::contract::Ruling::{self, Asks, Fails, Passes};
-use tidelock_tests::contract::{RUNS_ON, check};
+use tidelock_tests::contract::{RUNS_ON, SHELLS, check};
 use tidelock_tests::services::Script;
 
 const PORT: &str = "ready: { port: 7000 }, expected_final_state: running";
@@ -97,6 +97,31 @@ fn only_a_subshell_with_a_parent_shares_the_excuse_of_a_search() {
             (&format!("( ({search}) &); exec sleep 1d"), RUNS_ON, Asks),
             (&format!("({search}) & exec sleep 1d"), RUNS_ON, Passes),
         ],
+    );
+}
+
+#[test]
+fn a_subshell_answers_for_what_it_has_printed_before_a_search() {
+    let search = "grep -q word /dev/null";
+    let mut cases = Vec::new();
+    for shell in SHELLS {
+        for (before, after, expected) in [
+            ("echo lost >&2", "; exit 1", Asks),
+            ("echo lost", "; exit", Asks),
+            ("echo lost >> log; sleep 1", "; exit", Asks),
+            ("set -x; echo lost >&2", "; exit", Asks),
+            ("echo lost >&2", "", Asks),
+            ("set -x; sleep 1", "; exit", Passes),
+            ("set -x", "", Passes),
+            (":", " <<END\ntext\nEND\nexit", Passes),
+        ] {
+            let script = format!("{shell} -c '({before}; {search}{after}) & exec sleep 1d'");
+            cases.push((format!("exec {script}"), expected));
+        }
+    }
+    check_scripts(
+        "",
+        &Vec::from_iter(cases.iter().map(|(text, ruling)| (&**text, RUNS_ON, *ruling))),
     );
 }
 

@@ -37,8 +37,9 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let stderr = kernel.process().descriptors.get(Fd(2)).ok();
     let is_mute = stderr.is_none_or(|open| device::is_null(kernel, open.file));
     let process = kernel.process();
-    // What a fork writes on its parent's behalf, such as the trace of `set -x`, is none of the program's words.
-    process.history.deeds.has_written &= process.has_execed || process.guardian() == Pid::INIT;
+    // What a fork writes on its parent's behalf, such as a here-document, is none of the program's words.
+    process.history.deeds.has_written &=
+        process.history.has_printed || process.has_execed || process.guardian() == Pid::INIT;
     process.history.note_exec(program.installed.clone(), is_piped);
     process.history.began_mute = is_mute;
     process.signals.clear_handlers();

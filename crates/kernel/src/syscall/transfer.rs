@@ -87,7 +87,19 @@ fn attempt(
         Write => (None, Some(file)),
     };
     if ends.1.is_some() {
-        kernel.process().history.deeds.has_written = true;
+        let history = &mut kernel.process().history;
+        history.has_printed |= fd == Fd(1);
+        if fd == Fd(2) && !history.has_printed {
+            transfer.buffer.rest().overhear(
+                kernel,
+                transfer.buffer.remaining(),
+                |kernel, bytes| {
+                    kernel.process().history.note_stderr(bytes);
+                },
+            );
+        } else {
+            history.deeds.has_written = true;
+        }
     }
     let outcome = transfers::with_delays(kernel, ends, |kernel| match direction {
         Read => object.read(kernel, file, transfer),

@@ -20,6 +20,10 @@ pub struct History {
     pub began_mute: bool,
     /// It has failed in a way that fails its start, unless its parent collects it.
     pub fails_start: bool,
+    /// It has written to its standard output or error, apart from the trace of `set -x`.
+    pub has_printed: bool,
+    /// It is in the middle of a line of that trace.
+    is_tracing: bool,
     latest_collected: Option<Pid>,
     /// With the time at which that child started.
     youngest_collected: Option<(Span, Pid)>,
@@ -55,10 +59,20 @@ impl History {
         }
     }
 
+    /// Notes `bytes` that the process writes to its standard error. A line that begins with `+` is a shell's
+    /// trace, and Dash writes one in several pieces.
+    pub fn note_stderr(&mut self, bytes: &[u8]) {
+        for line in bytes.split_inclusive(|&byte| byte == b'\n') {
+            self.has_printed |= !self.is_tracing && !line.starts_with(b"+");
+            self.is_tracing = !line.ends_with(b"\n");
+        }
+        self.deeds.has_written |= self.has_printed;
+    }
+
     pub fn note_collected(&mut self, child: Pid, started: Span) {
         self.latest_collected = Some(child);
         self.youngest_collected = self.youngest_collected.max(Some((started, child)));
-        self.deeds.has_written = false;
+        self.deeds.has_written = self.has_printed;
     }
 
     /// The ids for [`Circumstances::collected`](tidelock_protocol::record::Circumstances::collected).

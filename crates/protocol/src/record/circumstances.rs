@@ -51,7 +51,7 @@ pub struct Deeds {
     pub holds_ready_port: bool,
     /// To an output, a file, a pipe or syslog.
     pub has_written_ready_line: bool,
-    /// Anything at all, since it last called `exec` or collected a child.
+    /// Anything at all since it last called `exec` or collected a child, or else words on its standard output or error.
     pub has_written: bool,
 }
 

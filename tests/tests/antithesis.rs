@@ -130,6 +130,31 @@ fn an_import_adds_the_check_wherever_a_reporter_lies() {
 }
 
 #[test]
+fn an_import_that_cannot_search_all_files_adds_the_check_and_says_so() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let bench = with_input("services: { a: { image: tools, command: id, volumes: ['./w:/w'] } }");
+    let add = |name: &str, bytes: u64| {
+        bench.write(name, "");
+        std::fs::File::create(bench.path(name)).unwrap().set_len(bytes).unwrap();
+    };
+    let import = || {
+        std::fs::remove_file(bench.path("imported.yaml")).ok();
+        bench.import_input()
+    };
+    add("w/large", (1 << 30) + 1);
+    (0..4).for_each(|number| add(&format!("w/{number}.o"), 64 << 20));
+    assert!(!import().contains("assertions"));
+    std::fs::set_permissions(bench.path("w/large"), PermissionsExt::from_mode(0o755)).unwrap();
+    let scenario = import();
+    assert!(scenario.contains("assertions: antithesis"), "{scenario}");
+    assert!(scenario.contains("too large to search"), "{scenario}");
+    bench.write("w/z/deep/work", "ANTITHESIS_OUTPUT_DIR");
+    let scenario = import();
+    assert!(scenario.contains("assertions: antithesis") && !scenario.contains("too large"));
+}
+
+#[test]
 fn no_tidying_of_shared_memory_or_of_the_folder_silences_an_assertion() {
     for tidying in ["busybox rm -rf /dev/shm/*", "busybox rm -rf $ANTITHESIS_OUTPUT_DIR || :"] {
         let script = format!("{tidying}; echo '{BROKEN}' >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl || :");

@@ -187,6 +187,10 @@ fn finish(
     let mut checks = tree::list(document["checks"].take());
     checks.extend((marks > Marks::None).then(|| json!({ "assertions": "antithesis" })));
     document["checks"] = checks.into();
+    if marks == Marks::Unknown {
+        let reason = "they are too large to search for an Antithesis SDK, so the check `assertions` was added: delete it if you use none";
+        omissions.add("the project", "files", reason);
+    }
     let omissions = omissions.lines();
     Ok(Imported {
         scenario: heading(&omissions) + &tidelock_scenario::to_yaml(&document),

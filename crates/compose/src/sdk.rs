@@ -12,15 +12,17 @@ use tidelock_scenario::antithesis;
 
 use crate::images::Found;
 
-/// No program is larger.
+/// A larger file is not read. It is taken for data, unless it is executable.
 const MAX_FILE_BYTES: u64 = 1 << 30;
 /// A bound folder may be a whole home.
-const MAX_BIND_BYTES: u64 = 256 << 20;
+const MAX_BIND_BYTES: u64 = 16 << 30;
 
 /// What files show of Antithesis, the least first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Marks {
     None,
+    /// Nothing was found, but some file was left unread.
+    Unknown,
     Sdk,
     /// Something may also send `setup_complete`.
     Setup,
@@ -94,8 +96,26 @@ fn search(files: &Source, top: &Path, mut room_bytes: u64) -> Marks {
                     found = found.max(Marks::of(&bytes));
                 }
             }
+            Ok(Fact::File { size, executable, .. }) if executable || size <= MAX_FILE_BYTES => {
+                found = found.max(Marks::Unknown);
+            }
             _ => {}
         }
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_that_runs_out_of_room_does_not_say_that_there_is_no_sdk() {
+        let folder = tempfile::tempdir().unwrap();
+        let found = |room| search(&Source::folder(folder.path()).unwrap(), "/".as_ref(), room);
+        std::fs::write(folder.path().join("a"), "12345").unwrap();
+        assert!(found(5) == Marks::None && found(4) == Marks::Unknown);
+        std::fs::write(folder.path().join("b"), "libvoidstar.so").unwrap();
+        assert!(found(19) == Marks::Sdk && found(18) == Marks::Unknown);
+    }
 }

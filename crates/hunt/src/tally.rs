@@ -15,7 +15,7 @@ use tidelock_trace::Outcome;
 use crate::Status;
 use crate::budget::{Budget, Meter};
 use crate::findings::{self, Unmet};
-use crate::tested;
+use crate::{tested, verdicts};
 
 /// Short runs are stored together, until they have cost about this much.
 const JOB_COST: Duration = Duration::from_millis(100);
@@ -82,7 +82,8 @@ struct Totals {
     unfinished: Vec<RunName>,
     /// By a word for the outcome, and the signature.
     finds: BTreeMap<(&'static str, String), Find>,
-    /// These two are known once it has concluded.
+    /// These three are known once it has concluded. The first has whole lines, on what has passed only by `allow` or by its parent.
+    allowed: String,
     unmet: Unmet,
     tested: Tested,
 }
@@ -203,6 +204,7 @@ impl Tally {
         if self.totals.tested.faults.is_empty() && self.totals.tested.runs > 0 {
             text += "no fault struck in any run\n";
         }
+        text += &self.totals.allowed;
         text += &tested::summary(&self.totals.tested);
         let unmet = &self.totals.unmet;
         for name in &unmet.names {
@@ -243,6 +245,7 @@ impl Tally {
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it has been resumed.
     pub fn conclude(&mut self, runs: &[Arc<History>]) -> Status {
         let earlier = std::mem::take(&mut self.totals).finds;
+        self.totals.allowed = verdicts::allowed(runs.iter().cloned());
         self.totals.tested = tested::count(runs.iter().cloned());
         runs.iter().for_each(|history| self.count(history, false));
         self.totals.unmet = Unmet::of(runs.iter().cloned(), self.is_partial);

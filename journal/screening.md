@@ -37,7 +37,7 @@ So it is done only where a second, exact run checks whatever is reported.
 | Where `cpuid` can't fault | translate each process's first pages, or all | All. A JVM would otherwise see the real processor and choose other code |
 | Who is metered? | nobody, or doublings | Doublings, but not in a process that has generated code. Node.js reads the clock a dozen times from one frame, and metering those steps translated 555,000 blocks on 30 hosts |
 | When is a stretch long? | the sound bound of 60 units a nanosecond, or a usual 8 | 8. The sound bound would send every JVM's start the exact way. A host that an exact run counts sooner shows as a disagreement |
-| When is a disk's control skipped? | never, or once a way of giving up is settled | In hunts, after three controls in one worker's child have cleared the same program, status and fatal line. A sweep is asked about each seed, so it never skips |
+| When is a disk's control skipped? | never, or once a way of giving up is settled | In hunts, after three controls in one worker's child have cleared the same program, status and fatal line. A sweep is asked about each seed, so it never skips. That [passed real bugs](bugs/screened-hunt-skips-control.md), and now nothing skips |
 | Does `shrink` screen? | always, or after a check | After a screen of the original has got its digest, and only if that run translated 20,000 blocks. To confirm each step would halve the gain |
 
 The same seed, in place and translated, had the same digest on each cluster of `bench/clusters`. These are single runs at the same time, with the quick shim, on a very busy machine, and before doublings were left out:

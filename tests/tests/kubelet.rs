@@ -122,3 +122,14 @@ fn a_volume_that_is_reserved_gives_its_room_only_to_its_claim() {
         ends_with(status, &format!("{volume}\n---\n{claim}\n---\n{pod}"), "");
     }
 }
+
+#[test]
+fn a_container_that_keeps_exiting_with_0_is_not_running() {
+    let runs = |script: &str| pod(json!({ "command": ["sh", "-c", script] }));
+    ends_with(1, &runs("sleep 999 &"), "").says("backing off");
+    ends_with(1, &runs("sleep 1"), "faults: [{ do: crash, at: 200s, for: 5s }]")
+        .says("backing off");
+    // Each start has a new root, so the clock says which it is.
+    let settles = "read seconds rest < /proc/uptime; [ ${seconds%.*} -lt 20 ] || exec sleep 999";
+    ends_with(0, &runs(settles), "");
+}

@@ -153,11 +153,16 @@ fn a_server_that_hangs_in_its_recovery_fails_the_run() {
         let pause = json!({ "do": "pause", "at": "170s", "for": "1s" });
         outcome("sleep 999", prints.clone(), json!([at("5s"), pause])).expect(1);
         let often = json!(["5s", "50s", "100s", "150s"].map(at));
-        outcome("sleep 999", prints.clone(), often).expect(0);
-        // It hasn't had its time: the fault came late, a pause took it, or the scenario gives more.
-        outcome("sleep 999", prints.clone(), json!([at("150s")])).expect(0);
+        // It hasn't had its time when the run ends: the fault came late, or a pause took it.
         let pause = json!({ "do": "pause", "at": "7s", "for": "160s" });
-        outcome("sleep 999", prints.clone(), json!([at("5s"), pause])).expect(0);
+        for (faults, slow) in [
+            (often, "sleep 55"),
+            (json!([at("150s")]), "sleep 55"),
+            (json!([at("5s"), pause]), "sleep 215"),
+        ] {
+            outcome(slow, prints.clone(), faults.clone()).expect(0);
+            outcome("sleep 999", prints.clone(), faults).expect(1).says("control that went on");
+        }
         let patient = json!({ "prints": "up", "recovery_time": "1h" });
         outcome("sleep 999", patient, json!([at("5s")])).expect(0);
     }
@@ -165,8 +170,9 @@ fn a_server_that_hangs_in_its_recovery_fails_the_run() {
 
 #[test]
 fn a_daemon_is_not_blamed_for_a_pause_in_its_recovery() {
-    let outcome = |pause_for: &str| {
-        let script = "(test -e data && sleep 999; touch data; sync; echo up; sleep 999) &";
+    let outcome = |seconds: u32, pause_for: &str| {
+        let script =
+            &format!("(test -e data && sleep {seconds}; touch data; sync; echo up; sleep 999) &");
         let scenario = json!({
             "general": { "stop_time": "3 min" },
             "hosts": { "db": host([shell(script, json!({ "ready": { "prints": "up" } }))]) },
@@ -177,8 +183,9 @@ fn a_daemon_is_not_blamed_for_a_pause_in_its_recovery() {
         });
         Bench::default().run(&scenario.to_string(), "run", "")
     };
-    outcome("160s").expect(0);
-    outcome("10s").expect(1).says("never ready again");
+    outcome(215, "160s").expect(0);
+    outcome(999, "160s").expect(1).says("control that went on");
+    outcome(215, "10s").expect(1).says("never ready again");
 }
 
 #[test]
@@ -223,8 +230,10 @@ fn a_daemon_that_hangs_in_its_recovery_is_not_forgiven_by_the_next_fault() {
 
 #[test]
 fn a_crash_between_two_tries_begins_the_time_to_recover_anew() {
-    let outcome = |stop_time: &str| {
-        let script = "echo >> starts; sync; case $(wc -l < starts) in 1) echo up;; 2) sleep 40; exit 1;; esac";
+    let outcome = |stop_time: &str, seconds: u32| {
+        let script = &format!(
+            "echo >> starts; sync; case $(wc -l < starts) in 1) echo up;; 2) sleep 40; exit 1;; *) sleep {seconds}; echo up;; esac"
+        );
         let keys =
             json!({ "ready": { "prints": "up" }, "restart": "always", "restart_delay": "5s" });
         let scenario = json!({
@@ -234,8 +243,9 @@ fn a_crash_between_two_tries_begins_the_time_to_recover_anew() {
         });
         Bench::default().run(&scenario.to_string(), "run", "")
     };
-    outcome("110s").expect(0);
-    outcome("130s").expect(1).says("never ready again");
+    outcome("110s", 55).expect(0);
+    outcome("110s", 999).expect(1).says("control that went on");
+    outcome("130s", 999).expect(1).says("never ready again");
 }
 
 #[test]

@@ -228,20 +228,20 @@ fn giving_up(words: &str) -> Bench {
 }
 
 #[test]
-fn a_screened_hunt_skips_the_disks_control_only_for_a_settled_way_of_giving_up() {
+fn a_screened_hunt_makes_the_disks_control_for_each_end() {
     let hunt = |bench: &Bench, seed: u64, store: &str, options: &str| {
         let hunt = format!("hunt s.yaml --seed {seed} --runs 40 --keep-going --jobs 1 {options}");
         (bench.tidelock(&format!("{hunt} --store {store}")).stderr, failures(bench, store))
     };
     let (alike, unchecked) = (giving_up(""), "--screen --rerun-percent 0");
-    // A hunt that has failures, but none among the seeds that settle the way.
+    // A hunt that has failures, but only after several seeds that rightly give up in the same way.
     let (seed, all) = (0..10)
         .map(|seed| (seed, hunt(&alike, seed, &format!("exact{seed}"), "").1))
         .find(|(_, all)| all.keys().next().is_some_and(|first| first % 1_000_000 > 3))
         .unwrap();
-    assert!(hunt(&alike, seed, "unchecked", unchecked).1.is_empty());
+    assert_eq!(hunt(&alike, seed, "unchecked", unchecked).1, all);
     let (said, found) = hunt(&alike, seed, "checked", "--screen --rerun-percent 100");
-    assert!(said.contains(STOPS) && found == all, "{said}");
+    assert!(!said.contains(STOPS) && found == all, "{said}");
 
     let seeds = format!("{}..{}", seed * 1_000_000 + 1, seed * 1_000_000 + 40);
     alike.tidelock(&format!("sweep s.yaml --seeds {seeds} --jobs 1 --store swept {unchecked}"));

@@ -17,7 +17,7 @@ use tidelock_trace::{Draft, HostSummary, Manifest, Publication, Settings, Verdic
 use crate::checks::Evidence;
 use crate::checks::catalog;
 use crate::checks::unread::make_whole;
-use crate::controls::{Control, Precedents, SoundDisk};
+use crate::controls::Control;
 use crate::costs::{Stopwatch, costs_of, stats_of};
 use crate::memo_file::MemoFile;
 use crate::packing::Packer;
@@ -39,7 +39,6 @@ pub struct Attempt<'a> {
     catalogs: catalog::Catalogs,
     echo: Option<&'a Echo<'a>>,
     follows_output: bool,
-    precedents: Option<&'a Precedents>,
     on_guests_gone: Option<&'a dyn Fn()>,
     snapshots: Option<Snapshots>,
     interruption: Option<Interruption<'a>>,
@@ -99,7 +98,6 @@ impl<'a> Attempt<'a> {
             catalogs,
             echo: None,
             follows_output: false,
-            precedents: None,
             on_guests_gone: None,
             snapshots: None,
             interruption: None,
@@ -113,11 +111,6 @@ impl<'a> Attempt<'a> {
     /// the attempt ends with no result.
     pub fn with_echo(self, echo: &'a Echo<'a>, follows: bool) -> Self {
         Self { echo: Some(echo), follows_output: follows, ..self }
-    }
-
-    /// Has the run skip the disk's controls that `precedents` have settled, and add to those. It is then only a screen.
-    pub fn with_precedents(self, precedents: &'a Precedents) -> Self {
-        Self { precedents: Some(precedents), ..self }
     }
 
     /// Has `tell` called when only storing and judging the run are left, unless that may take a control.
@@ -306,8 +299,7 @@ impl Run<'_> {
             &mut Evidence { scenario, resolved, draft, inputs, source, catalogs, patterns, watch };
         let control = &mut |control: Control<'_>| self.simulator.control(control);
         let write_out = || strikes::written_out(scenario, resolved, draft, source);
-        let sound_disk = SoundDisk::new(&draft.hosts, &write_out, control, self.attempt.precedents);
-        verdict::judge(evidence, sound_disk, self.options)
+        verdict::judge(evidence, &write_out, control, self.options)
     }
 
     fn publish(self, simulated: Simulated, verdict: Verdict) -> Result<Finished> {

@@ -1,8 +1,5 @@
-//! The *control*: the same run, but for one host's disk, which works. A process that gives up after an
-//! error of the disk, and ends alike in the control, has not ended for that error.
-
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+//! A *control* is the same run with one thing changed. Here that is one host's disk, which works: a process that gives
+//! up after an error of the disk, and ends alike in the control, has not ended for that error.
 
 use tidelock_engine::Error::{Guest, GuestLost, Machine, OverBudget};
 use tidelock_protocol::world::World;
@@ -11,6 +8,7 @@ use tidelock_protocol::{HostId, Instant};
 use tidelock_trace::summary::Excuse;
 use tidelock_trace::{Draft, HostSummary};
 
+use crate::service::Service;
 use crate::{Error, Result};
 
 pub struct Control<'a> {
@@ -35,7 +33,8 @@ pub fn blame_control(mut error: Error) -> Error {
 }
 
 pub fn may_be_needed_for(host: &HostSummary) -> bool {
-    times_of_giving_up(host).next().is_some()
+    let is_recovering = |&place| Service::of(host, place).open_recovery(Instant::NEVER).is_some();
+    times_of_giving_up(host).next().is_some() || host.states.keys().any(is_recovering)
 }
 
 fn times_of_giving_up(host: &HostSummary) -> impl Iterator<Item = Instant> {
@@ -44,49 +43,7 @@ fn times_of_giving_up(host: &HostSummary) -> impl Iterator<Item = Instant> {
     ends.filter(|end| end.excuse == Some(Excuse::GaveUp)).map(|end| end.at)
 }
 
-/// A way of giving up is settled once so many controls have shown that it takes an error of the disk.
-const CONTROLS_TO_SETTLE: u32 = 3;
-
-/// What the controls of earlier runs have shown of each way of giving up: a program, its status and its fatal line.
-///
-/// A run that is given these skips the controls of a settled way, which saves a third of a seed of etcd with disk errors. It may then
-/// miss a crash that happens to end alike, so only a hunt's screens are. See journal/screening.md.
-#[derive(Default)]
-pub struct Precedents(RefCell<BTreeMap<String, Precedent>>);
-
-enum Precedent {
-    Provoked {
-        controls: u32,
-    },
-    /// It has come with a sound disk too, and so is never settled.
-    Unprovoked,
-}
-
-impl Precedents {
-    pub(crate) fn is_settled(&self, way: &str) -> bool {
-        matches!(
-            self.0.borrow().get(way),
-            Some(Precedent::Provoked { controls: CONTROLS_TO_SETTLE.. })
-        )
-    }
-
-    /// One more control has had no end like this `way`.
-    pub(crate) fn note_provoked(&self, way: String) {
-        let mut ways = self.0.borrow_mut();
-        if let Precedent::Provoked { controls } =
-            ways.entry(way).or_insert(Precedent::Provoked { controls: 0 })
-        {
-            *controls += 1;
-        }
-    }
-
-    pub(crate) fn note_unprovoked(&self, way: String) {
-        self.0.borrow_mut().insert(way, Precedent::Unprovoked);
-    }
-}
-
 pub struct SoundDisk<'a> {
-    pub precedents: Option<&'a Precedents>,
     /// Makes the table of the run with its chaos written out. Chaos would strike a control in other
     /// places, and then the scenario that `trace scenario` prints could have another verdict.
     write_out: &'a dyn Fn() -> Result<Vec<u8>>,
@@ -105,7 +62,6 @@ impl<'a> SoundDisk<'a> {
         hosts: &[HostSummary],
         write_out: &'a dyn Fn() -> Result<Vec<u8>>,
         simulate: &'a mut Simulate<'a>,
-        precedents: Option<&'a Precedents>,
     ) -> Self {
         let of_host = |host| times_of_giving_up(host).map(move |at| troubles_began(host, at));
         let mut departures = Vec::from_iter(hosts.iter().flat_map(of_host));
@@ -114,15 +70,7 @@ impl<'a> SoundDisk<'a> {
         }
         departures.sort_unstable();
         departures.dedup();
-        Self {
-            precedents,
-            write_out,
-            table: None,
-            simulate,
-            departures,
-            latest: None,
-            has_overreached: false,
-        }
+        Self { write_out, table: None, simulate, departures, latest: None, has_overreached: false }
     }
 
     /// Runs the control for the first of the `ends` of `host`, which are in order. Returns it, and for how

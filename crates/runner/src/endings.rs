@@ -87,6 +87,7 @@ pub fn judge(
         let mut failures = Vec::from_iter(still_running(subject, &service, run_end, is_cut_short));
         failures.extend(never_stopped(subject, &service, run_end));
         failures.extend(never_succeeded(subject, &service, run_end));
+        failures.extend(crash_loop(subject, &service, run_end));
         let is_due = planned.start < run_end.at && !run_end.not_due.contains(&(host, place));
         let lacks_sign = planned.lifecycle.ready.is_shown()
             && service.starts.iter().all(|start| start.ready_at.is_none());
@@ -152,8 +153,15 @@ pub struct Subject<'a> {
 }
 
 impl Subject<'_> {
-    fn name(self) -> String {
+    pub fn name(self) -> String {
         service_name(self.host, self.planned.path.rsplit('/').next().unwrap_or_default())
+    }
+
+    fn late_recovery(self, what: &str, began: Instant, at: Instant) -> Failure {
+        let details = format!(
+            " after it started at {began}; if it needs longer, raise `recovery_time` in its `ready`"
+        );
+        self.failure(Some(at), what, &details)
     }
 
     /// `what` is said of it in the signature too, and `details` only in the text.
@@ -176,6 +184,12 @@ fn recovery_time(planned: &ProcessPlan, first_took: Span) -> Span {
     planned.lifecycle.recovery_time.unwrap_or(RECOVERY_TIME + first_took * 2)
 }
 
+/// The same for a `service`, if it has ever been ready.
+pub fn time_to_recover(planned: &ProcessPlan, service: &Service<'_>) -> Option<Span> {
+    let took = service.starts.iter().find_map(|start| Some(start.ready_at? - start.started))?;
+    Some(recovery_time(planned, took))
+}
+
 /// Whether churn has never left the service the time in which a later start must be ready, or done.
 fn is_hurried(planned: &ProcessPlan, service: &Service<'_>, run_end: &RunEnd) -> bool {
     service.was_hurried_by_churn(recovery_time(planned, Span::ZERO), run_end.at)
@@ -189,8 +203,7 @@ pub fn slow_recovery(
     run_end: &RunEnd,
     calm_since: &dyn Fn(Instant) -> Instant,
 ) -> Option<Failure> {
-    let (started, ready) = service.starts.iter().find_map(|it| Some((it.started, it.ready_at?)))?;
-    let overruns = service.overruns(run_end.at, recovery_time(planned, ready - started));
+    let overruns = service.overruns(run_end.at, time_to_recover(planned, service)?);
     let is_promised = planned.lifecycle.recovery_time.is_some();
     let Overrun { began, ran_out, ready_at } = overruns.into_iter().find_map(|overrun| {
         let Some(ready_at) = overrun.ready_at.filter(|_| !is_promised) else {
@@ -200,12 +213,14 @@ pub fn slow_recovery(
         let ran_out = overrun.ran_out + waited * 2;
         (ran_out < ready_at).then_some(Overrun { ran_out, ..overrun })
     })?;
-    let what =
-        if ready_at.is_some() { "was ready again too late" } else { "was never ready again" };
-    let details = format!(
-        " after it started at {began}; if it needs longer, raise `recovery_time` in its `ready`"
-    );
-    Some(subject.failure(Some(ran_out), what, &details))
+    Some(match ready_at {
+        Some(_) => subject.late_recovery("was ready again too late", began, ran_out),
+        None => never_ready_again(subject, began, ran_out),
+    })
+}
+
+pub fn never_ready_again(subject: Subject<'_>, began: Instant, at: Instant) -> Failure {
+    subject.late_recovery("was never ready again", began, at)
 }
 
 /// A daemon has outlived its shutdown, which its launcher's final state can't show.
@@ -269,6 +284,15 @@ fn never_succeeded(
     let is_to_end = planned.expected != Status::Running && planned.shutdown.is_none();
     (is_to_end && !is_relaunching(planned, service, run_end.at))
         .then(|| subject.failure(Some(run_end.at), "was still waiting for its next try", ""))
+}
+
+/// A pod's container must be running at the end, and this one is in Kubernetes's `CrashLoopBackOff`, though it exits with 0.
+fn crash_loop(subject: Subject<'_>, service: &Service<'_>, run_end: &RunEnd) -> Option<Failure> {
+    let planned = subject.planned;
+    let backs_off = planned.lifecycle.container.as_ref().is_some_and(|own| own.backs_off);
+    let details = ": it keeps exiting with 0. If that is meant, give it `may_exit: true`";
+    (backs_off && !planned.expects(Status::Exited(0)) && service.keeps_exiting())
+        .then(|| subject.failure(Some(run_end.at), "was backing off at the end", details))
 }
 
 /// Whether a launcher or a step that has done its work before, and that a fault has made do it again,

@@ -23,6 +23,16 @@ pub struct Overrun {
     pub ready_at: Option<Instant>,
 }
 
+/// A recovery that the end of the run, or the service's shutdown, has cut off.
+pub struct Recovery {
+    pub began: Instant,
+    pub cut_off: Instant,
+    /// Not counting pauses.
+    pub taken: Span,
+    /// Its host had been away, by the scenario's churn.
+    pub is_return: bool,
+}
+
 impl<'a> Service<'a> {
     pub fn of(summary: &'a HostSummary, place: u32) -> Self {
         let starts = summary.processes.iter().filter(|it| it.planned == place).collect();
@@ -99,6 +109,40 @@ impl<'a> Service<'a> {
         overruns
     }
 
+    /// The recovery that was under way at the service's shutdown, or else at `end`. It is counted as in [`Self::overruns`].
+    pub fn open_recovery(&self, end: Instant) -> Option<Recovery> {
+        let (mut open, mut is_paused, mut is_return) = (None, false, false);
+        for (during, state) in self.intervals(end).skip_while(|&(_, state)| !is_ready(state)) {
+            match state {
+                State::Stopping | State::ShutDown => break,
+                State::Starting | State::Waiting(Wait::Retry) => {
+                    if state == State::Starting {
+                        let (began, taken) = (during.start, Span::ZERO);
+                        open.get_or_insert(Recovery { began, cut_off: began, taken, is_return });
+                    }
+                    if let Some(recovery) = &mut open {
+                        recovery.taken += during.end - during.start;
+                        recovery.cut_off = during.end;
+                    }
+                }
+                State::Frozen => {}
+                State::Waiting(_) => open = None,
+                _ => (open, is_return) = (None, state == State::HeldDown(Hold::Away)),
+            }
+            is_paused = state == State::Frozen;
+        }
+        open.filter(|_| !is_paused)
+    }
+
+    /// Whether, in a control that goes on, the `recovery` is over by `due`, or a further fault halts it.
+    pub fn is_cleared(&self, recovery: &Recovery, due: Instant) -> bool {
+        let later = self.states.iter().skip_while(|&&(at, _)| at < recovery.began);
+        let mut own = later.skip_while(|&&(_, state)| state != State::Starting);
+        own.any(|&(at, state)| {
+            at <= due && (is_ready(state) || state.is_halted() && recovery.cut_off <= at)
+        })
+    }
+
     /// How much time faults had cost it by `end`: while they halted it, and in work that they undid.
     fn time_lost(&self, end: Instant) -> Span {
         let (mut lost, mut work) = (Span::ZERO, Span::ZERO);
@@ -116,6 +160,14 @@ impl<'a> Service<'a> {
 
     pub fn first_ready(&self) -> Option<Instant> {
         self.states.iter().find(|&&(_, state)| is_ready(state)).map(|&(at, _)| at)
+    }
+
+    /// Whether it waits for its next try at the end, and its last two starts that no fault has ended have both exited with 0.
+    pub fn keeps_exiting(&self) -> bool {
+        let ends = self.starts.iter().rev().filter_map(|start| start.end.as_ref());
+        let own = ends.filter(|end| end.excuse.is_none()).take(2);
+        own.filter(|end| end.status == Status::Exited(0) && end.is_restarted).count() == 2
+            && self.last_state() == State::Waiting(Wait::Retry)
     }
 
     /// The start whose own process has failed, if the service is waiting `at` that time to try it again.

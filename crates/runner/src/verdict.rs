@@ -15,22 +15,26 @@ use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 use crate::addresses::name_hosts_in;
 use crate::checks::{self, Evidence, is_about_input};
 use crate::contract::{Contract, Jobs};
-use crate::controls::SoundDisk;
+use crate::controls::{Simulate, SoundDisk};
 use crate::endings::RunEnd;
 use crate::findings::{self, Finding, Symptom};
 use crate::functions::Functions;
 use crate::measures::Taken;
 use crate::{Options, Result, endings, service};
 
+/// `write_out` makes the table of the run with its chaos written out, and `simulate` runs a control.
 pub fn judge(
     evidence: &mut Evidence<'_>,
-    mut sound_disk: SoundDisk<'_>,
+    write_out: &dyn Fn() -> Result<Vec<u8>>,
+    simulate: &mut Simulate<'_>,
     Options { lists_checkers_inputs, until, .. }: Options,
 ) -> Result<Verdict> {
     let (world, hosts) = (evidence.resolved.world(), &evidence.draft.hosts);
     let (run_end, mut verdict) = (RunEnd::of(world, hosts, until), Verdict::default());
     verdict.tested.faults = crate::struck::kinds(evidence.resolved, hosts, run_end.at);
-    let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
+    let sound_disk = &mut SoundDisk::new(hosts, write_out, simulate);
+    let mut findings = judge_hosts(evidence, &run_end, sound_disk, &mut verdict)?;
+    findings.extend(crate::recoveries::judge(world, hosts, &run_end, simulate)?);
     let taken = take_measures(evidence, run_end.at)?;
     findings.extend(make_checks(evidence, &run_end, &taken, lists_checkers_inputs, &mut verdict)?);
     verdict.measures = taken.into_iter().map(|one| one.measured).collect();

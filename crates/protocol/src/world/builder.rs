@@ -229,6 +229,21 @@ impl World<'_> {
         })
     }
 
+    /// The table of the same world, which lasts `until` then. Nothing ends it sooner, and nobody is shut down `since` then.
+    pub fn going_on(&self, since: Instant, until: Instant) -> Vec<u8> {
+        let longer = Self { header: Header { stop_time: until, ..self.header }, ..*self };
+        longer.with_plans(|_, plan| {
+            for collection in &mut plan.collections {
+                if matches!(collection.effect, super::lifecycle::Effect::EndRun(_)) {
+                    collection.needed = u32::MAX;
+                }
+            }
+            for process in &mut plan.processes {
+                process.shutdown.take_if(|shutdown| shutdown.at >= since);
+            }
+        })
+    }
+
     fn rewrite(
         &self,
         mut rows: Vec<HostRow>,

@@ -11,7 +11,7 @@ mod tools;
 mod unlisted;
 mod words;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::HostPlan;
@@ -19,6 +19,7 @@ use tidelock_scenario::{Allowance, EndFacts};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, HostSummary};
 
+pub use self::background::is_launch;
 use self::breach::{BadEnd, BadReport, Objection};
 use self::ends::{Ending, Ends, Owners, Role};
 pub use self::jobs::Jobs;
@@ -143,12 +144,8 @@ impl Contract<'_> {
     ) -> Result<Option<Unprovoked<'a>>> {
         let in_doubt = Vec::from_iter(open.iter().filter(|ending| ending.follows_disk_error()));
         let times = Vec::from_iter(in_doubt.iter().map(|ending| ending.end.at));
-        let (mut waiting, precedents) = (&in_doubt[..], sound_disk.precedents);
-        while let [first, rest @ ..] = waiting {
-            if precedents.is_some_and(|known| known.is_settled(&conduct.way_of(first))) {
-                waiting = rest;
-                continue;
-            }
+        let mut waiting = &in_doubt[..];
+        while !waiting.is_empty() {
             let times = &times[times.len() - waiting.len()..];
             let (control, answered) = sound_disk.run(self.host, conduct.summary, times)?;
             let otherwise = self.conduct(&control)?;
@@ -164,15 +161,7 @@ impl Contract<'_> {
                     let fatal_line =
                         cause::fatal_line(otherwise.transcript.last_words(id, end), id, end)
                             .map(String::from);
-                    if let Some(known) = precedents {
-                        known.note_unprovoked(conduct.way_of(ending));
-                    }
                     return Ok(Some(Unprovoked { id: ending.id, end: ending.end, fatal_line }));
-                }
-            }
-            if let Some(known) = precedents {
-                for way in BTreeSet::from_iter(asked.iter().map(|ending| conduct.way_of(ending))) {
-                    known.note_provoked(way);
                 }
             }
             waiting = rest;
@@ -190,17 +179,6 @@ impl<'a> Conduct<'a> {
             .into_iter()
             .chain(others)
             .any(|own| entry.permits_end(&self.facts(&own, gives_up)))
-    }
-
-    /// Returns a text that is the same for processes which give up in the same way.
-    fn way_of(&self, &Ending { id, end, .. }: &Ending<'_>) -> String {
-        let line = cause::fatal_line(self.transcript.last_words(id, end), id, end);
-        format!(
-            "{} {}: {}",
-            end.program,
-            end.status,
-            line.map(cause::describe_line).unwrap_or_default()
-        )
     }
 
     fn facts(&'a self, ending: &Ending<'a>, follows_disk_error: bool) -> EndFacts<'a> {

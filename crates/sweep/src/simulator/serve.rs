@@ -15,7 +15,7 @@ use tidelock_engine::Error::NeedsProcesses;
 use tidelock_engine::{reaped_cpu, unclaimed_processors};
 use tidelock_inputs::{ContentFolder, Listing, Source};
 use tidelock_runner::{
-    Attempt, Onlooker, Options, Pace, Precedents, Saving, WarmState, children, own_cpu, source_of,
+    Attempt, Onlooker, Options, Pace, Saving, WarmState, children, own_cpu, source_of,
 };
 use tidelock_scenario::{Branch, Scenario};
 use tidelock_trace::{Detail, Durability};
@@ -68,8 +68,6 @@ struct Server {
     warm_state: WarmState,
     /// Whether the last run had one. A screen of the next would then likely have to begin again.
     has_counted_host: bool,
-    /// Of the hunts' screens of this definition.
-    precedents: Precedents,
 }
 
 /// What follows from the definition, and from where the run spec says that its files are.
@@ -99,9 +97,6 @@ impl Server {
         let places = (spec.contents.clone(), spec.origin.clone());
         self.setting.take_if(|setting| definition.is_some() || setting.places != places);
         self.source.take_if(|_| listing.is_some() || self.setting.is_none());
-        if definition.is_some() {
-            self.precedents = Precedents::default();
-        }
         self.definition = definition.unwrap_or_else(|| self.definition.clone());
         self.listing = listing.unwrap_or_else(|| self.listing.clone());
         RunSpec { definition: self.definition.clone(), listing: self.listing.clone(), ..spec }
@@ -144,7 +139,6 @@ impl Server {
         let make_way = || _ = children::reply(&Message::GuestsGone);
         let attempt =
             if spec.width.most() > 1 { attempt.on_guests_gone(&make_way) } else { attempt };
-        let attempt = if is_hunted { attempt.with_precedents(&self.precedents) } else { attempt };
         let mut pace = gives_advice.then(|| Pace::of(&attempt));
         let snapshots = snapshots_of(&spec.run, &spec.definition).filter(|_| !is_cold);
         let attempt = snapshots.into_iter().fold(attempt, Attempt::with_snapshots);

@@ -1,0 +1,104 @@
+//! Judges the recoveries that the end of the run, or a shutdown, has cut off. A server that will be ready in a second
+//! and one that never will look the same then, so a control goes on until their time has run out.
+
+use std::collections::BTreeSet;
+
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_trace::HostSummary;
+use tidelock_trace::summary::Process;
+
+use crate::Result;
+use crate::contract::is_launch;
+use crate::controls::{Control, Simulate};
+use crate::endings::{RunEnd, Subject, never_ready_again, time_to_recover};
+use crate::findings::{Finding, Symptom};
+use crate::service::{self, Recovery, Service};
+
+/// A recovery that was still within its time when it was cut off.
+struct Open {
+    host: HostId,
+    place: u32,
+    recovery: Recovery,
+    /// When it must be over.
+    due: Instant,
+}
+
+pub fn judge(
+    world: World<'_>,
+    hosts: &[HostSummary],
+    run_end: &RunEnd,
+    simulate: &mut Simulate<'_>,
+) -> Result<Vec<Finding>> {
+    let open = if run_end.is_interrupted { Vec::new() } else { find(world, hosts, run_end.at) };
+    let first = open.iter().map(|open| open.recovery.began).min();
+    let Some((first, last)) = first.zip(open.iter().map(|open| open.due).max()) else {
+        return Ok(Vec::new());
+    };
+    let until = last + Span::from_nanos(1);
+    let control = simulate(Control { table: &world.going_on(first, until), until, save_at: &[] })?;
+    let stops = control.hosts.iter().filter_map(|host| host.stop.as_ref());
+    let stop = stops.min_by_key(|stop| stop.at);
+    let mut findings = Vec::new();
+    for Open { host, place, recovery, due } in open {
+        let known_until = stop.map_or(due, |stop| due.min(stop.at));
+        if Service::of(&control.hosts[host.index()], place).is_cleared(&recovery, known_until) {
+            continue;
+        }
+        let plan = world.plan(host);
+        let subject = Subject { host: &plan.name, planned: &plan.processes[place as usize] };
+        let mut failure = never_ready_again(subject, recovery.began, recovery.cut_off);
+        if let Some(stop) = stop.filter(|stop| stop.at < due) {
+            failure = failure.undecided();
+            failure.text += &format!(
+                "\n  that could not be decided: a control that went on was stopped at {} by {}: {}",
+                stop.at, stop.name, stop.feature
+            );
+        } else {
+            failure.text += &format!("\n  nor was it in a control that went on until {due}");
+        }
+        let service = Some((host, place));
+        findings.push(Finding { service, ..Finding::new(failure, Symptom::Wait) });
+    }
+    Ok(findings)
+}
+
+/// Leaves out a service whose own `recovery_time` outlasts the run, since that says that it may stay unready.
+/// Under churn somebody has always just come back, so such a return is left out too, once its program has recovered anywhere.
+fn find(world: World<'_>, hosts: &[HostSummary], end: Instant) -> Vec<Open> {
+    let (mut open, mut recovered) = (Vec::new(), BTreeSet::new());
+    for (host, summary) in world.hosts().zip(hosts) {
+        if summary.processes.len() < 2 {
+            continue;
+        }
+        let plan = world.plan(host);
+        for (place, planned) in (0..).zip(&plan.processes) {
+            let service = Service::of(summary, place);
+            let program = (Subject { host: &plan.name, planned }.name(), place);
+            if service.starts.iter().filter(|start| start.ready_at.is_some()).count() > 1 {
+                recovered.insert(program.clone());
+            }
+            // The contract judges an exit that leaves no server behind, and may allow it.
+            let is_alive =
+                |start: &&Process| !start.may_be_launcher || is_launch(start, planned, summary);
+            let promised = planned.lifecycle.recovery_time;
+            if promised.is_none_or(|time| Instant::ZERO + time < world.stop_time())
+                && let Some(allowed) = time_to_recover(planned, &service)
+                && let Some(recovery) = service.open_recovery(end)
+                && recovery.taken <= allowed
+                && service.starts.last().is_some_and(is_alive)
+            {
+                let due = recovery.cut_off + (allowed - recovery.taken);
+                open.push((Open { host, place, recovery, due }, program, promised.is_some()));
+            }
+        }
+    }
+    open.retain(|(open, program, _)| !(open.recovery.is_return && recovered.contains(program)));
+    // As in any recovery, it may wait out the run's troubles first, and back off for as long again.
+    let calm = open.first().map_or(end, |_| service::calm_since(world, hosts, end));
+    let with_patience = |(open, _, is_promised): (Open, _, bool)| {
+        let waited = calm.max(open.recovery.began) - open.recovery.began;
+        Open { due: if is_promised { open.due } else { open.due + waited * 2 }, ..open }
+    };
+    open.into_iter().map(with_patience).collect()
+}

@@ -21,6 +21,8 @@ pub(super) enum Type {
     U64,
     I32,
     I64,
+    /// Only a manifest has one, and that is JSON.
+    F64,
     Str,
     Bytes,
     Option(Box<Self>),

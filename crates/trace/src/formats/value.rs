@@ -48,6 +48,7 @@ impl<'a> Parser<'a> {
             Type::U64 => Value::Unsigned(self.plain()?),
             Type::I32 => Value::Signed(self.plain::<i32>()?.into()),
             Type::I64 => Value::Signed(self.plain()?),
+            Type::F64 => Value::Unsigned(self.plain::<f64>()?.to_bits()),
             Type::Str => Value::Text(self.plain()?),
             Type::Bytes => Value::Bytes(self.plain()?),
             Type::Option(inner) => Value::Optional(match self.plain()? {

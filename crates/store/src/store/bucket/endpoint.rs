@@ -48,7 +48,7 @@ pub enum Failure {
 
 impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
-        let problem = error.to_string();
+        let problem = without_echo(&error.to_string());
         let refused = |what| Self::Refused(format!("{what}: {problem}"));
         let has_code = |code: &str| {
             problem.contains(&format!("<Code>{code}<"))
@@ -69,6 +69,21 @@ impl From<object_store::Error> for Failure {
             _ => Self::Other(problem),
         }
     }
+}
+
+/// Cuts the body of an answer down to its code and message. Its other elements repeat the request, with the session token.
+fn without_echo(problem: &str) -> String {
+    let Some((before, body)) = problem.find('<').map(|start| problem.split_at(start)) else {
+        return problem.into();
+    };
+    let element = |name: &str| {
+        let (_, rest) = body.split_once(&format!("<{name}>"))?;
+        Some(format!("<{name}>{}</{name}>", rest.split('<').next()?))
+    };
+    format!(
+        "{before}{}",
+        String::from_iter(["Code", "Message", "title"].into_iter().filter_map(element))
+    )
 }
 
 fn http_status(error: &dyn std::error::Error) -> Option<u16> {
@@ -243,4 +258,18 @@ fn a_refused_key_is_known_by_its_code() {
         failure("400: <Error><Code>RequestTimeout</Code></Error>"),
         Failure::Other(_)
     ));
+}
+
+#[test]
+fn an_error_does_not_repeat_the_request() {
+    let body = "400: <?xml version=\"1.0\"?><Error><Code>ExpiredToken</Code><Message>It has expired.</Message>\
+                <Token-0>secret</Token-0><CanonicalRequest>x-amz-security-token:secret</CanonicalRequest></Error>";
+    let said = Failure::from(object_store::Error::Generic { store: "S3", source: body.into() })
+        .to_string();
+    assert!(
+        said.contains("ExpiredToken")
+            && said.contains("It has expired.")
+            && !said.contains("secret"),
+        "{said}"
+    );
 }

@@ -166,3 +166,15 @@ faults: [{ do: churn, hosts: peer, online: 5s, offline: 5s, leave: stop, new_ide
     let clients = requests.lines().filter_map(|line| line.split(':').next());
     assert_eq!(Vec::from_iter(clients), ["12.0.0.1", "12.0.0.41", "12.0.0.81"]);
 }
+
+#[test]
+fn a_host_with_thousands_of_absences_is_listed() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 30 d }
+hosts: { peer: { processes: [{ path: sleep, args: infinity, expected_final_state: running }] } }
+faults: [{ do: churn, hosts: peer, online: 1min..9min, offline: 1min..9min }]";
+    bench.run(scenario, "run", "").expect(0);
+    assert!(
+        bench.tidelock("trace hosts run").expect(0).stdout.lines().nth(1).unwrap().len() > 1 << 16
+    );
+}

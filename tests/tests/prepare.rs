@@ -137,6 +137,7 @@ fn a_step_that_fails_is_named_with_its_last_words() {
         ("cp /scenario/motto .", "sleep infinity", "scenario.yaml:6: a step of `prepare` failed"),
         ("{file:{name}.id}", "{file:{name}.di}", "has made no file `peer0.di`"),
         ("{file:{name}.id}", "{file:large}", "`large` is no text"),
+        ("{file:{name}.id}", "{index+{file:time}}", "can't compute"),
         ("for_each: peer", "for_each: pear", "did you mean `peer`?"),
         (
             "{ run: [sh,",
@@ -144,7 +145,9 @@ fn a_step_that_fails_is_named_with_its_last_words() {
             "scenario.yaml:6: the program `./keygen` doesn't exist",
         ),
     ] {
-        bench.run(&SCENARIO.replace(from, to), "run", "").expect(2).says(expected);
+        let scenario =
+            SCENARIO.replace(from, to).replace("motto .", "motto .; echo 12:075000 > time");
+        bench.run(&scenario, "run", "").expect(2).says(expected);
         assert!(!bench.path("run").exists());
     }
 }

@@ -168,17 +168,5 @@ pub fn table(rows: &[Row]) -> String {
 
 /// Sets the first column to the left, and the others to the right.
 pub(crate) fn aligned(lines: &[Vec<String>]) -> String {
-    let width = |column: usize| {
-        lines.iter().filter_map(|line| line.get(column)).map(|cell| cell.chars().count()).max()
-    };
-    let widths = Vec::from_iter((0..).map_while(width));
-    let mut text = String::new();
-    for line in lines {
-        let cells = line.iter().zip(&widths).enumerate().map(|(column, (cell, &width))| {
-            if column == 0 { format!("{cell:width$}") } else { format!("{cell:>width$}") }
-        });
-        text += Vec::from_iter(cells).join("  ").trim_end();
-        text.push('\n');
-    }
-    text
+    tidelock_untrusted::aligned(lines, 1)
 }

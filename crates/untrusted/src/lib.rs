@@ -20,6 +20,7 @@ mod new_file;
 pub mod private;
 mod readers;
 mod sparse;
+mod table;
 mod text;
 
 pub use allowance::{Allowance, Metered};
@@ -27,6 +28,7 @@ pub use directory::{Directory, Entry};
 pub use new_file::{NewFile, create_directories, parent_of};
 pub use readers::Readers;
 pub use sparse::{Sparse, copy_sparse};
+pub use table::aligned;
 pub use text::{Escaped, Escaping};
 
 use std::io;

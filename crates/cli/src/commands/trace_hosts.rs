@@ -9,7 +9,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_runner::Recipe;
 use tidelock_scenario::HostDraws;
 use tidelock_trace::Run;
-use tidelock_untrusted::Escaped;
+use tidelock_untrusted::{Escaped, aligned};
 
 use crate::error::Result;
 use crate::{allocator, output};
@@ -114,16 +114,13 @@ fn describe(absence: &Absence) -> String {
 
 /// Leaves out the columns that are empty for all.
 fn write_table(rows: Vec<[String; HEADINGS.len()]>, out: &mut dyn Write) -> std::io::Result<()> {
-    let widest = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let columns = (0..HEADINGS.len()).map(|column| (column, widest(column)));
-    let columns = Vec::from_iter(columns.filter(|&(_, width)| width > 0));
-    for row in [&HEADINGS.map(String::from)].into_iter().chain(&rows) {
-        let mut line = String::new();
-        for &(column, width) in &columns {
-            let cell = if row[column].is_empty() { "-" } else { &row[column] };
-            line += &format!("{cell:0$}  ", width.max(HEADINGS[column].len()));
-        }
-        writeln!(out, "{}", line.trim_end())?;
-    }
-    Ok(())
+    let is_used = |&column: &usize| rows.iter().any(|row| !row[column].is_empty());
+    let columns = Vec::from_iter((0..HEADINGS.len()).filter(is_used));
+    let shown = |row: &[String; HEADINGS.len()]| {
+        let cell =
+            |&column: &usize| if row[column].is_empty() { "-" } else { &row[column] }.to_owned();
+        Vec::from_iter(columns.iter().map(cell))
+    };
+    let rows = Vec::from_iter([&HEADINGS.map(String::from)].into_iter().chain(&rows).map(shown));
+    write!(out, "{}", aligned(&rows, usize::MAX))
 }

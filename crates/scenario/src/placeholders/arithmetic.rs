@@ -23,10 +23,17 @@ pub fn is_meant(inside: &str) -> bool {
     !is_step && !inside.ends_with(' ') && SHAPE.is_match(inside)
 }
 
-/// Returns the value of `formula`, or why it has none. The operands in braces have been filled in.
-pub fn value_of(formula: &str, index: u32, count: usize) -> Result<String, &'static str> {
-    let (sum, width) = formula.split_once(":0").unwrap_or((formula, "0"));
-    let width: usize = width.trim_end_matches('d').parse().map_err(|_| Reader::MALFORMED)?;
+/// Returns the sum of a formula that [is meant](is_meant), and the least number of digits of its value.
+pub fn split_width(formula: &str) -> (&str, u8) {
+    let split = formula.rsplit_once(":0");
+    split
+        .and_then(|(sum, width)| Some((sum, width.trim_end_matches('d').parse().ok()?)))
+        .unwrap_or((formula, 0))
+}
+
+/// Returns the value of `sum`, or why it has none. The operands in braces have been filled in.
+pub fn value_of(sum: &str, width: u8, index: u32, count: usize) -> Result<String, &'static str> {
+    let width = usize::from(width);
     let mut reader = Reader { rest: sum, index: index.into(), count: count as i64, nesting: 0 };
     let value = reader.sum()?;
     if reader.rest.is_empty() { Ok(format!("{value:0width$}")) } else { Err(Reader::MALFORMED) }

@@ -230,10 +230,11 @@ impl<'a> Filler<'a> {
     }
 
     fn computed(&self, formula: &str) -> Result<String> {
+        let (sum, width) = arithmetic::split_width(formula);
         // `%{` begins no placeholder elsewhere, but here it is a remainder.
-        let operands_filled = self.deeper(self.host)?.fill(&formula.replace("%{", "% {"))?;
+        let operands_filled = self.deeper(self.host)?.fill(&sum.replace("%{", "% {"))?;
         let count = self.hosts.named(self.host.group()).len();
-        arithmetic::value_of(&operands_filled, self.host.index.unwrap_or(0), count).map_err(
+        arithmetic::value_of(&operands_filled, width, self.host.index.unwrap_or(0), count).map_err(
             |reason| {
                 let help = format!("to keep it as it is, double the braces: `{{{{{formula}}}}}`");
                 self.mistake(format!("can't compute `{{{formula}}}`: {reason}"), help)

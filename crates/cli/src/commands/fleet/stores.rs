@@ -92,14 +92,7 @@ impl Stores {
 fn write_table(out: &mut dyn Write, stores: &[StoreReport]) -> std::io::Result<()> {
     let heads = ["store", "user", "last used", "results", "traces", "state"].map(String::from);
     let rows = Vec::from_iter([heads].into_iter().chain(stores.iter().map(row)));
-    let width =
-        |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-    let widths: [usize; 6] = std::array::from_fn(width);
-    for row in &rows {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        writeln!(out, "{}", String::from_iter(cells).trim_end())?;
-    }
-    Ok(())
+    write!(out, "{}", tidelock_untrusted::aligned(&rows, usize::MAX))
 }
 
 fn row(store: &StoreReport) -> [String; 6] {

@@ -293,8 +293,8 @@ fn a_reader_takes_little_memory_whatever_the_run_names() {
     let mut run = Members::of_folder(&bench.path("run"));
     let costly = json!({
         "general": { "stop_time": 1 },
-        "hosts": { "host": { "count": 900_000, "processes": [] } },
-        "checks": vec![json!({ "must_print": r"\w{150}" }); 3000],
+        "hosts": { "host": { "count": 129_000, "processes": [] } },
+        "checks": vec![json!({ "must_print": r"\w{150}" }); 21_000],
     });
     run.edit("trace/attachments/scenario.yaml", &mut |_| costly.to_string().into());
     run.write_folder(&bench.path("costly"));

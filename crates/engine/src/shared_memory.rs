@@ -81,7 +81,7 @@ impl SharedMemory {
         {
             let (most, mib) = (ControlBlock::DOORBELLS, WORLD.bytes >> 20);
             let limit = format!(
-                "a run has at most {most} hosts, less two a worker, and {mib} MiB of routes"
+                "a run has at most {most} hosts, less two a worker, and {mib} MiB of routes, plans and faults"
             );
             return Err(Error::Machine(limit));
         }

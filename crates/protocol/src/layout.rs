@@ -77,7 +77,7 @@ pub const PLACES: Range<u64> = SHIM.start + (1 << 30)..SHIM.end - CODE_CACHE - (
 pub const PROCESS: Range<u64> = 0..MIB;
 pub const CONTROL_BLOCK: Region = Region { offset: 0, bytes: MIB / 2 };
 pub const CATALOG: Region = CONTROL_BLOCK.after(60 * MIB + MIB / 2);
-pub const WORLD: Region = CATALOG.after(896 * MIB);
+pub const WORLD: Region = CATALOG.after(1920 * MIB);
 /// The file has all the mailboxes from here on. An unpacked host maps its own at this one's address.
 pub const MAILBOX: Region = WORLD.after(MIB);
 
@@ -93,7 +93,7 @@ pub const PACK_MAILBOXES: u64 = HEAP.end;
 /// The tables of the translator's decoder, in a run that has a counted process.
 pub const DECODER_TABLES: Range<u64> = CODE_CACHE - 2 * MIB..CODE_CACHE;
 /// Where a counted process has its translator's memory.
-pub const CODE_CACHE: u64 = 66 << 30;
+pub const CODE_CACHE: u64 = 67 << 30;
 
 /// The descriptors with which the shim starts. The third is a pipe for messages, each of which ends with a NUL:
 /// why the shim fails, and [`LEAVING`].

@@ -172,6 +172,8 @@ impl Obstacle {
 
 impl ControlBlock {
     pub const DOORBELLS: usize = 130_000;
+    /// The most hosts in a run. Each has a doorbell, and each worker has two of the rest.
+    pub const MAX_HOSTS: usize = Self::DOORBELLS - 1_000;
 
     pub fn note(&self, caveat: Caveat) {
         self.caveats.fetch_or(1 << caveat as u32, Relaxed);

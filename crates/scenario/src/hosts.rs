@@ -17,7 +17,7 @@ use crate::placeholders::Syntax;
 use crate::population::HostDraws;
 use crate::population::map::Map;
 
-const MAX_HOSTS: u64 = 1_000_000;
+const MAX_HOSTS: u64 = tidelock_protocol::mailbox::ControlBlock::MAX_HOSTS as u64;
 const MAX_CPUS: u32 = 1024;
 /// Lower ids are those of process groups.
 const PIDS: RangeInclusive<u64> = 1000..=4_000_000;

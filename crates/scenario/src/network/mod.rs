@@ -24,8 +24,12 @@ use crate::hosts::{HostInstance, Hosts};
 
 const SWITCH: &str = r#"graph [ node [ id 0 ] edge [ source 0 target 0 latency "1 ms" ] ]"#;
 
-/// The matrix of routes takes 16 bytes for each pair.
 const MAX_NODES_IN_USE: usize = 10_000;
+// The matrix of routes must fit the world, and leave the hosts' plans 256 MiB.
+const _: () = assert!(
+    (MAX_NODES_IN_USE.pow(2) * size_of::<Route>()) as u64 + (256 << 20)
+        <= tidelock_protocol::layout::WORLD.bytes
+);
 const MAX_GRAPH_BYTES: u64 = 4 << 30;
 
 pub struct Network {

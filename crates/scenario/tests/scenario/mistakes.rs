@@ -133,6 +133,11 @@ fn mistakes_in_the_whole() {
     assert_reported(&hosts(&format!("  peer1: {idle}")), 6, &["`peer1` is used twice"]);
     assert_reported(&hosts(&format!("  ../up: {idle}")), 6, &["can't be a host's name"]);
     assert_reported(&hosts("  x: { count: 4000000000, processes: [] }"), 6, &["more than"]);
+    assert_reported(
+        &hosts("  x: { count: 129001, processes: [] }"),
+        6,
+        &["more than 129000 hosts"],
+    );
     assert_reported(&hosts("    ip_addr: 126.255.255.254"), 6, &["peer1 would have 127.0.0.1"]);
     assert_reported(&hosts("").replace("10s", "0"), 1, &["would be empty"]);
     let twins = "  x: &x { ip_addr: 1.2.3.4, processes: [] }\n  y: *x";

@@ -201,6 +201,34 @@ checks: [{ assertions: antithesis, hosts: h }]";
 }
 
 #[test]
+fn a_store_and_a_bundle_have_the_catalogs_assertions_and_none_of_its_files() {
+    let bench = Bench::default();
+    let source = "from antithesis.assertions import always\nPASSWORD = 'swordfish'\nalways(True, 'conserved', {})\n";
+    bench.write("app/work.py", source);
+    let held = BROKEN.replace("false", "true");
+    let process = json!({ "path": "sh", "args": ["-c", format!("echo '{held}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT")] });
+    let host = json!({ "files": { "/opt/antithesis/catalog/app": { "bind": "app" } }, "processes": [process] });
+    let checks = json!([{ "assertions": "antithesis" }]);
+    bench.write(
+        "s.yaml",
+        json!({ "general": { "stop_time": "1s" }, "hosts": { "a": host }, "checks": checks })
+            .to_string(),
+    );
+    bench.tidelock("sweep s.yaml --seeds 1..3 --store store").expect(1).says("conserved");
+    bench.tidelock("fetch store --seed 2 --out run --bundle run.bundle").expect(0);
+    let has = |text: &str| {
+        let inputs = bench.files("store/inputs").into_iter().flat_map(std::fs::read_to_string);
+        inputs.filter(|input| input.contains(text)).count()
+    };
+    assert_eq!((has("conserved"), has("swordfish")), (1, 0));
+
+    bench.write("app/work.py", source.replace("conserved", "preserved"));
+    bench.tidelock("sweep s.yaml --seeds 1..4 --store store").expect(2).says("work.py");
+    std::fs::remove_dir_all(bench.path("app")).unwrap();
+    bench.tidelock("replay run.bundle").expect(0);
+}
+
+#[test]
 fn an_assertion_in_the_catalog_must_be_reached() {
     const SOURCE: &str =
         "from antithesis.assertions import always\nalways(True, 'one leader', {})\n";

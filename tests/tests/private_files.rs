@@ -5,6 +5,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
 use rustix::fs::Mode;
+use serde_json::json;
+use tidelock_tests::imports::{compose, with_input};
 use tidelock_tests::{Bench, alone};
 
 const KEY: &str = "the private key";
@@ -58,5 +60,55 @@ fn a_key_may_be_private_by_its_folder_or_its_group_but_not_by_the_scenarios_fold
         bench.tidelock("sweep app/s.yaml --seeds 1 --store store").expect(0);
         assert_eq!(mode(&bench.path("store")), of_folder, "{closed}");
         assert_eq!(mode(&bench.path("run.bundle")), of_folder & 0o666, "{closed}");
+    }
+}
+
+#[test]
+fn so_are_they_as_private_as_the_scenario_and_its_side_files() {
+    rustix::process::umask(Mode::from(0o022));
+    let plain = alone("true", "");
+    let template = "general: { stop_time: 1s }
+hosts: { a: { files: { /etc/key: { template: key } }, processes: [{ path: 'true' }] } }";
+    let checked = format!("{plain}checks: [{{ run: 'true', files: [key] }}]");
+    for (scenario, closed) in
+        [(&*plain, "s.yaml"), (template, "key"), (&checked, "key"), (&plain, "key")]
+    {
+        let bench = Bench::default();
+        bench.write("app/key", KEY);
+        bench.write("app/s.yaml", scenario);
+        fs::set_permissions(bench.path("app").join(closed), Permissions::from_mode(0o600)).unwrap();
+        bench.tidelock("run app/s.yaml --out run").expect(0);
+        bench.tidelock("sweep app/s.yaml --seeds 1..2 --store store").expect(0);
+        bench.tidelock("fetch store --seed 2 --out fetched --bundle fetched.bundle").expect(0);
+        bench.tidelock("verify fetched").expect(0);
+        // The run remembers, even when the file has been opened.
+        fs::set_permissions(bench.path("app").join(closed), Permissions::from_mode(0o644)).unwrap();
+        bench.tidelock("bundle run").expect(0);
+        let open = if scenario == plain && closed == "key" { 0o044 } else { 0 };
+        for copy in [
+            "store",
+            "run.bundle",
+            "fetched.bundle",
+            "run/trace/attachments",
+            "fetched/trace/attachments",
+        ] {
+            assert_eq!(mode(&bench.path(copy)) & 0o044, open, "{copy} of {scenario}");
+        }
+    }
+}
+
+#[test]
+fn an_import_is_as_private_as_its_variables_and_a_store_as_its_image() {
+    rustix::process::umask(Mode::from(0o022));
+    for (closed, of_scenario) in [(".env", 0o600), ("tools.tar", 0o644)] {
+        let bench = with_input(compose(&[("true", json!({ "environment": ["KEY=${KEY}"] }))]));
+        bench.write(".env", "KEY=secret");
+        fs::set_permissions(bench.path(closed), Permissions::from_mode(0o600)).unwrap();
+        bench.tidelock("import input.yaml").expect(0);
+        bench.tidelock("sweep scenario.yaml --seeds 1 --store store").expect(0);
+        assert_eq!(
+            (mode(&bench.path("scenario.yaml")), mode(&bench.path("store"))),
+            (of_scenario, 0o700)
+        );
     }
 }

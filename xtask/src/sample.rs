@@ -215,6 +215,7 @@ fn manifest() -> Manifest {
             draws_of_format_7: true,
             defaults_of_format_9: true,
             edition_of_format_10: true,
+            edition_of_format_11: true,
             date_ns: Some(Default::default()),
             watched: [1].into(),
             fork: Some(String::new()),

@@ -10,7 +10,7 @@ use std::sync::Once;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidelock_untrusted::{Escaped, Escaping, NewFile, create_directories, parent_of};
+use tidelock_untrusted::{Escaped, Escaping, NewFile, Readers, create_directories, parent_of};
 
 use crate::attendant;
 use crate::error::{Error, Exit, Result};
@@ -25,6 +25,15 @@ pub fn print(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
 /// Gives `write` a buffer for a new file at `path`, which appears only if all goes well. `-` is
 /// stdout. A pipe or a device such as `/dev/null` holds nothing to lose, so it may exist.
 pub fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    write_file_for(Readers::default(), path, write)
+}
+
+/// As [`write_file`], for a file that only `readers` may read.
+pub fn write_file_for(
+    readers: Readers,
+    path: &Path,
+    write: impl FnOnce(&mut dyn Write) -> Result<()>,
+) -> Result<()> {
     let failed = |error| cannot_create(path, &error);
     let kind = path.metadata().map(|metadata| metadata.file_type());
     if path == "-" {
@@ -32,7 +41,7 @@ pub fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>)
     } else if kind.is_ok_and(|kind| kind.is_fifo() || kind.is_char_device()) {
         buffered(File::options().write(true).open(path).map_err(failed)?, write)
     } else {
-        let file = NewFile::create(path).map_err(failed)?;
+        let file = NewFile::create_for(readers, path).map_err(failed)?;
         buffered(file.as_file(), write)?;
         file.publish().map_err(failed)?;
         Ok(label_if_hidden(path)?)

@@ -27,12 +27,14 @@ mod sharing;
 mod tree;
 mod variables;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde_json::{Map, Value, json};
 use tidelock_scenario::Date;
+use tidelock_untrusted::Readers;
 
 use crate::images::{Found, Images};
 use crate::omissions::Omissions;
@@ -107,9 +109,17 @@ pub struct Imported {
     pub scenario: String,
     /// What was not carried over. The scenario begins with the same lines, as comments.
     pub omissions: Vec<String>,
+    /// Who may read all the files that the scenario may quote, such as a `.env` with passwords.
+    pub readers: Readers,
+}
+
+thread_local! {
+    /// Who may read all that [`read_text`] has read in this thread's import.
+    static READERS: Cell<Readers> = Cell::default();
 }
 
 pub fn import(options: &Options) -> Result<Imported> {
+    READERS.take();
     let is_manifest = |file: &PathBuf| {
         file == Path::new(STDIN) || read_text(file).is_ok_and(|text| kubernetes::is_manifest(&text))
     };
@@ -195,6 +205,7 @@ fn finish(
     Ok(Imported {
         scenario: heading(&omissions) + &tidelock_scenario::to_yaml(&document),
         omissions,
+        readers: READERS.get(),
     })
 }
 
@@ -218,10 +229,12 @@ fn heading(omissions: &[String]) -> String {
 
 /// A Compose file may name a device, which would never end.
 fn read_text(path: &Path) -> Result<String> {
-    match path.metadata().map_err(Error::new)?.is_file() {
-        true => decode(&std::fs::read(path).map_err(Error::new)?),
-        false => Err(Error::new("it is no regular file")),
+    let file = path.metadata().map_err(Error::new)?;
+    if !file.is_file() {
+        return Err(Error::new("it is no regular file"));
     }
+    READERS.set(READERS.get().and(Readers::of(&file)));
+    decode(&std::fs::read(path).map_err(Error::new)?)
 }
 
 /// Returns the text of a file in UTF-8, or in the encoding that its byte order mark says.

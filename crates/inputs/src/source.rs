@@ -71,7 +71,11 @@ pub struct Source {
     readers: Readers,
     /// A real folder whose files are meant to be passed on, whoever may enter it or its parents.
     shared_folder: PathBuf,
+    extracts: Vec<(&'static str, Extract)>,
 }
+
+/// Takes a file's hash and its bytes.
+pub type Extract = fn(Hash, &[u8]) -> Vec<u8>;
 
 /// Which files show when they were modified.
 #[derive(Clone)]
@@ -169,12 +173,13 @@ impl Source {
             python: None,
             readers: Readers::default(),
             shared_folder: PathBuf::new(),
+            extracts: Vec::new(),
         }
     }
 
     /// Says that the files come from a place that only `readers` can read.
     pub fn only_for(self, readers: Readers) -> Self {
-        Self { readers, ..self }
+        Self { readers: self.readers.and(readers), ..self }
     }
 
     /// Says that no file is private for being below the real `folder` or its parents, which may be a closed home.
@@ -185,14 +190,27 @@ impl Source {
     /// Those who may read every file that `listing` has as read.
     pub fn readers_of(&self, listing: &Listing) -> Readers {
         let read = listing.iter().filter(|&(question, ..)| question == Question::Content);
-        let files = read.filter_map(|(_, path, _)| self.open(path));
+        let files = read.filter_map(|(_, path, _)| {
+            self.open(&self.extracted_from(path).map_or_else(|| path.clone(), |(file, _)| file))
+        });
         files.fold(self.readers, |readers, file| {
             let link = format!("/proc/self/fd/{}", file.get_ref().as_raw_fd());
-            let real = std::fs::read_link(link).unwrap_or_default();
-            let folders = real.ancestors().skip(1).filter(|it| !self.shared_folder.starts_with(it));
-            let way = folders.map(Path::metadata).chain([file.get_ref().metadata()]).flatten();
-            way.fold(readers, |readers, step| readers.and(Readers::of(&step)))
+            readers.and(Readers::on_the_way(link.as_ref(), &self.shared_folder))
         })
+    }
+
+    /// Gives each file a child called `name`, which no guest can reach, and whose content is what `extract` makes of the file's.
+    /// So a run can depend on some facts about a file, and neither it nor its store need hold the file.
+    pub fn with_extract(mut self, name: &'static str, extract: Extract) -> Self {
+        self.extracts.push((name, extract));
+        self
+    }
+
+    /// If `path` is that of an [extract](Self::with_extract), returns the path of its file, and what makes it.
+    fn extracted_from(&self, path: &Name) -> Option<(Name, Extract)> {
+        let &(_, extract) =
+            self.extracts.iter().find(|(name, _)| path.as_path().ends_with(name))?;
+        Some((path.as_path().parent()?.into(), extract))
     }
 
     /// Lets guests see when the files at these of their paths were modified.
@@ -298,6 +316,12 @@ impl Source {
             });
         }
         require_normal(path)?;
+        if let (Question::Content, Some((file, extract))) = (question, self.extracted_from(path)) {
+            return Ok(match self.look(question, &file)? {
+                Found { fact: Fact::Blake3(hash), bytes } => Found::content(extract(hash, &bytes)),
+                absence => absence,
+            });
+        }
         if let (Question::List, Some(entries)) = (question, self.given_entries.get(path)) {
             return Ok(entries.clone().into());
         }

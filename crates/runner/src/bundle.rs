@@ -28,7 +28,11 @@ impl Bundled {
         for name in manifest.attachment_names() {
             attachments.insert(name.to_owned(), manifest.attachment(folder, name)?);
         }
-        Ok(Bundle::write(out, inputs, source, &attachments)?)
+        let attached = folder.join(layout::ATTACHMENTS).metadata();
+        let source = source.clone().only_for(
+            attached.map(|folder| tidelock_untrusted::Readers::of(&folder)).unwrap_or_default(),
+        );
+        Ok(Bundle::write(out, inputs, &source, &attachments)?)
     }
 
     pub fn open(path: &Path) -> Result<Self> {

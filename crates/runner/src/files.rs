@@ -1,11 +1,13 @@
 //! The files that a scenario's guests see.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use tidelock_inputs::{Fact, ImageBudget, ImageCache, Listing, Result, Source};
 use tidelock_scenario::{Found, Places, Scenario};
+use tidelock_untrusted::Readers;
 
+use crate::checks::catalog;
 use crate::{user_cache, version};
 
 /// The scenario's root and mounts, as they are on this machine now.
@@ -27,10 +29,24 @@ pub fn source_in(places: &Places) -> Result<Source> {
     let wanted = places.included.iter().map(Path::new).chain([&*places.folder]);
     let source = wanted.fold(root, Source::reveal).keep_times(places.kept_times.clone());
     let images = places.images.iter().map(|image| &*image.real).chain(places.root.as_deref());
-    let source = images.fold(source.sharing(&places.folder), Source::distrust);
+    let readers = readers_of_attachments(places).and(readers_of_all(images.clone(), places));
+    let source = catalog::with_extracts(source.sharing(&places.folder).only_for(readers));
+    let source = images.fold(source, Source::distrust);
     let source =
         open_images(places)?.into_iter().fold(source, |source, (at, it)| source.with_image(at, it));
     mounts.iter().try_fold(source, |source, mount| source.mount(&mount.guest, &mount.real))
+}
+
+/// Returns who may read the scenario and all its side files, as far as those are on this machine.
+pub(crate) fn readers_of_attachments(places: &Places) -> Readers {
+    let of_scenario = places.scenario.metadata().map(|file| Readers::of(&file)).unwrap_or_default();
+    of_scenario.and(readers_of_all(places.side_files.iter().map(PathBuf::as_path), places))
+}
+
+fn readers_of_all<'a>(paths: impl Iterator<Item = &'a Path>, places: &Places) -> Readers {
+    paths
+        .map(|path| Readers::on_the_way(path, &places.folder))
+        .fold(Readers::default(), Readers::and)
 }
 
 /// Each has to be unpacked, so they are opened side by side.

@@ -29,6 +29,10 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<Settings> {
     for (index, bytes) in scenario.side_files().values().enumerate() {
         draft.attach(&side_file(index), bytes)?;
     }
+    tidelock_trace::confine_attachments(
+        draft.path(),
+        crate::files::readers_of_attachments(scenario.places()),
+    )?;
     let Course { chaos, branches, fork } = scenario.course();
     Ok(Settings {
         scenario: scenario.absolute_path().to_string_lossy().into_owned().into(),
@@ -39,6 +43,7 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<Settings> {
         draws_of_format_7: scenario.edition() == Edition::UntilFormat7,
         defaults_of_format_9: scenario.edition() == Edition::UntilFormat9,
         edition_of_format_10: scenario.edition() == Edition::UntilFormat10,
+        edition_of_format_11: scenario.edition() == Edition::UntilFormat11,
         date_ns: Some(scenario.date().start()),
         ..Settings::default()
     })
@@ -93,6 +98,8 @@ fn edition_of(Manifest { format, settings, .. }: &Manifest) -> Edition {
         Edition::UntilFormat9
     } else if *format <= 10 || settings.edition_of_format_10 {
         Edition::UntilFormat10
+    } else if *format <= 11 || settings.edition_of_format_11 {
+        Edition::UntilFormat11
     } else {
         Edition::Current
     }

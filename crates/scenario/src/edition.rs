@@ -12,8 +12,10 @@ pub enum Edition {
     /// keeps the programs' random bytes, and chaos may restart a host any number of times. Placeholders
     /// have no arithmetic, and a string of arguments is split within them.
     UntilFormat9,
-    /// All seeds of chaos have mixed failures, with no long outages, rings, read-only disks or skewed choices.
+    /// As `UntilFormat11`. Also, all seeds of chaos have mixed failures, with no long outages, rings, read-only disks or skewed choices.
     UntilFormat10,
+    /// Chaos scatters the victims of a large group, and the files of an Antithesis catalog are inputs.
+    UntilFormat11,
     Current,
 }
 

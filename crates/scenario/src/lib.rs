@@ -265,7 +265,7 @@ impl Scenario {
         };
         let (document, hosts, network, places, measures, checks, lifecycles) =
             check().map_err(|mistake| mistake.in_file(path, &text))?;
-        let path = path.to_owned();
+        let (places, path) = (places.read_from(path, &side_files), path.to_owned());
         Ok(Self {
             path,
             text,

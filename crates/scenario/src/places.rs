@@ -80,6 +80,9 @@ pub struct Places {
     pub included: Vec<String>,
     /// The files, as guests see them, that show when they were really modified.
     pub kept_times: Vec<glob::Pattern>,
+    /// The real scenario file, and its side files. A run holds a copy of each.
+    pub scenario: PathBuf,
+    pub side_files: Vec<PathBuf>,
     /// The mounts, by the guest's path, that are there only to hold the source of a bind.
     pub(crate) only_for_binds: Vec<String>,
     pub(crate) notice: Option<String>,
@@ -98,7 +101,14 @@ impl Places {
             let folder = folder_for(&document, path);
             Self::of(&document, folder, &mut |name| crate::reader_of(side_files)(path, name))
         });
-        places.map_err(|mistake| mistake.in_file(path, text))
+        Ok(places.map_err(|mistake| mistake.in_file(path, text))?.read_from(path, side_files))
+    }
+
+    pub(crate) fn read_from(self, scenario: &Path, side_files: &BTreeMap<String, Vec<u8>>) -> Self {
+        let files =
+            side_files.keys().filter(|name| !name.ends_with('/') && !name.ends_with(WHOLE_FOLDER));
+        let side_files = files.map(|name| real_path(&self.folder, name)).collect();
+        Self { scenario: scenario.into(), side_files, ..self }
     }
 
     pub(crate) fn of(
@@ -142,6 +152,8 @@ impl Places {
             included: general.include.iter().map(|path| guest_path(path)).collect(),
             kept_times: general.keep_times.iter().map(|paths| paths.0.clone()).collect(),
             has_template: template.is_some(),
+            scenario: PathBuf::new(),
+            side_files: Vec::new(),
             only_for_binds,
             notice,
             folder,

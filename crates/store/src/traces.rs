@@ -17,7 +17,7 @@ use tidelock_trace::{Digest, Durability, Manifest, commit};
 use crate::attempt::digest_of;
 use crate::error::cannot;
 use crate::watch::Located;
-use crate::{Error, ExpiredRun, History, Result, State, Sweep, Watch, archive, blocking};
+use crate::{Error, ExpiredRun, History, Result, State, Store, Sweep, Watch, archive, blocking};
 
 /// All of `stream`, in a nameless file in `folder`, which is ready to be read from its start.
 pub(crate) async fn spool(mut stream: ByteStream, folder: &Path) -> Result<File> {
@@ -120,13 +120,21 @@ impl Packed {
 }
 
 /// Leaves a whole run at `out`, or nothing. `get` is given a folder in which to keep its archive.
-pub async fn deliver(get: impl AsyncFnOnce(&Path) -> Result<Packed>, out: &Path) -> Result<()> {
+pub async fn deliver(
+    store: &Store,
+    get: impl AsyncFnOnce(&Path) -> Result<Packed>,
+    out: &Path,
+) -> Result<()> {
     let failed = cannot("create", out);
     let out = std::path::absolute(out).map_err(&failed)?;
     let parent = out.parent().unwrap_or(&out);
     tidelock_untrusted::create_directories(parent).map_err(&failed)?;
     let draft = tidelock_untrusted::drafts::folder_in(parent).map_err(&failed)?;
     let manifest = get(draft.path()).await?.unpack(draft.path()).await?;
+    // A store's folder may be closed because the scenario or a side file is.
+    if store.folder().is_some() {
+        tidelock_trace::confine_attachments(draft.path(), store.readers())?;
+    }
     Ok(blocking(move || commit(&draft, &manifest, &out, Durability::Synced)).await?)
 }
 
@@ -245,7 +253,7 @@ impl Sweep {
                 has_tried_copy = true;
                 let get =
                     async |draft: &Path| self.download_whole(&place, watch.holdings(), draft).await;
-                match deliver(get, out).await {
+                match deliver(&self.store, get, out).await {
                     // The copy that couldn't be read may be whole.
                     Err(error) if error.may_pass() && failure.is_outage() => {}
                     Err(error) if error.may_pass() => failure = error,

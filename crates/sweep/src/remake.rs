@@ -33,7 +33,7 @@ impl Runner {
                 let manifest = Manifest::read(&made)?;
                 if (manifest.digest, manifest.verdict.outcome) == (result.digest, result.outcome) {
                     let pack = async |draft: &Path| Packed::of_run(made, manifest, draft).await;
-                    return deliver(pack, out).await;
+                    return deliver(&self.sweep.store, pack, out).await;
                 }
                 if manifest.digest == result.digest {
                     let texts = manifest

@@ -42,4 +42,5 @@ pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
 pub use write::{
     Detail, Draft, Durability, LeftOut, PartialFolder, Publication, UnreadFile, Writer, commit,
+    confine_attachments,
 };

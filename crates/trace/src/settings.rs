@@ -32,6 +32,9 @@ pub struct Settings {
     /// It replays a run of format 10, so its scenario means what it meant then.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub edition_of_format_10: bool,
+    /// The same for format 11.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub edition_of_format_11: bool,
     /// What the hosts' clocks read at the start, in nanoseconds since 1970. Formats up to 9 have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub date_ns: Option<StartDate>,

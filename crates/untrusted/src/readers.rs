@@ -3,6 +3,7 @@
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
@@ -26,6 +27,15 @@ impl Readers {
         let allowed = file.mode() & if file.is_dir() { SEARCH } else { READ };
         let withheld = [GROUP, OTHERS].into_iter().filter(|class| allowed & class == 0).sum();
         Self { withheld, group: (withheld == OTHERS).then_some(file.gid()) }
+    }
+
+    /// Those who may reach and read the real `path`, which is everybody if nothing is there. The folder `shared`
+    /// and its parents don't count.
+    pub fn on_the_way(path: &Path, shared: &Path) -> Self {
+        let real = path.canonicalize().unwrap_or_default();
+        let folders = real.ancestors().skip(1).filter(|folder| !shared.starts_with(folder));
+        let way = folders.chain([path]).flat_map(Path::metadata);
+        way.fold(Self::default(), |readers, step| readers.and(Self::of(&step)))
     }
 
     /// Those who are among both.

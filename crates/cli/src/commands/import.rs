@@ -9,7 +9,7 @@ use tidelock_untrusted::parent_of;
 
 use crate::allocator;
 use crate::error::{Error, Exit, Result};
-use crate::output::{advise, note, require_vacant, write_file};
+use crate::output::{advise, note, require_vacant, write_file_for};
 
 /// Variables, `extends` and replicas let a few lines stand for any amount of text.
 const MAX_MEMORY_BYTES: u64 = 1 << 30;
@@ -99,9 +99,11 @@ impl Import {
             scales: self.scales.into_iter().collect(),
             images: self.images.iter().map(image).collect(),
         };
-        let Imported { scenario, omissions } = tidelock_compose::import(&options)?;
+        let Imported { scenario, omissions, readers } = tidelock_compose::import(&options)?;
         omissions.iter().for_each(|line| note(format_args!("not carried over: {line}")));
-        write_file(&self.out, |out| Ok(write!(out, "{}{scenario}", exports::SCENARIO)?))?;
+        write_file_for(readers, &self.out, |out| {
+            Ok(write!(out, "{}{scenario}", exports::SCENARIO)?)
+        })?;
         let out = self.out.display();
         advise(format_args!("wrote {out}"));
 

@@ -19,7 +19,7 @@ pub(super) fn draw(
     rules: &mut [Vec<Rule>],
 ) {
     let random = &mut epoch.stream("", "choices");
-    if bounds.edition < Edition::Current || random.below(2) == 0 {
+    if bounds.edition <= Edition::UntilFormat10 || random.below(2) == 0 {
         return;
     }
     let length = bounds.between.end - bounds.between.start;

@@ -27,6 +27,7 @@ use super::kinds::{Kind, Target};
 use super::mix::Mix;
 use super::outages::Outages;
 use super::recoveries::Recoveries;
+use super::sets::choose;
 use super::{Bounds, Epoch, log_uniform, pick};
 use crate::Edition;
 use crate::error::Result;
@@ -87,7 +88,7 @@ impl Style {
         // The mixed style gets about half of the CPU. A seed of recoveries costs twice as much as another.
         let is_alone = bounds.hosts.all.len() == 1;
         let style = match (random.below(16), is_alone) {
-            _ if bounds.edition < Edition::Current => None,
+            _ if bounds.edition <= Edition::UntilFormat10 => None,
             (0..6, false) => Outages::draw(bounds, pool, mix, random).map(Self::Outages),
             (6..8, false) | (0..5, true) => {
                 Recoveries::draw(bounds, pool, random).map(Self::Recoveries)
@@ -125,7 +126,8 @@ pub(super) fn pools(bounds: &Bounds<'_>, seed: u64) -> Result<Vec<Pool>> {
         let size = members.len() as u64;
         let at_most = bounds.chaos.at_most.map_or((size - 1) / 2, |most| most.get().into());
         let at_most = at_most.clamp(1, size);
-        let fragile = sample(members.clone(), at_most, &mut Random::new(seed, name, "fragile"));
+        let fragile =
+            choose(&members, at_most, bounds.edition, &mut Random::new(seed, name, "fragile"));
         Pool { name: name.into(), members, at_most, fragile, round: None }
     };
     Ok(groups.into_iter().map(pool).collect())
@@ -146,7 +148,7 @@ impl Pool {
     /// Adds the epoch's failures to the members' rules.
     pub(super) fn draw(&mut self, bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) {
         let mut random = epoch.stream(&self.name, "failures");
-        let has_all_kinds = bounds.edition == Edition::Current
+        let has_all_kinds = bounds.edition > Edition::UntilFormat10
             && epoch.stream(&self.name, "kinds").below(SEEDS_PER_FULL_MIX) == 0;
         let mix = Mix::draw(bounds, &self.members, has_all_kinds, &mut random);
         let style = Style::draw(bounds, self, &mix, &mut epoch.stream(&self.name, "style"));
@@ -238,7 +240,7 @@ impl Dealer<'_> {
         let fresh = Vec::from_iter(all.iter().copied().filter(is_fresh));
         // In half of the rounds the previous victims are spared, if there are enough others.
         let spares = fresh.len() as u64 >= count && random.below(2) == 0;
-        sample(if spares { fresh } else { all.clone() }, count, random)
+        choose(if spares { &fresh } else { all }, count, self.bounds.edition, random)
     }
 
     /// A kind that all of these hosts may have.
@@ -408,12 +410,4 @@ impl Dealer<'_> {
     pub(super) fn part_of(&mut self, whole: Span) -> Span {
         Span::from_micros(self.random.below(whole.as_micros()))
     }
-}
-
-/// So many of the hosts, in order of id.
-pub(super) fn sample<T: Ord>(mut hosts: Vec<T>, count: u64, random: &mut Random) -> Vec<T> {
-    let mut next = || hosts.swap_remove(random.below(hosts.len() as u64) as usize);
-    let mut chosen = Vec::from_iter((0..count).map(|_| next()));
-    chosen.sort_unstable();
-    chosen
 }

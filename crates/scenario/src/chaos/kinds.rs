@@ -9,10 +9,11 @@ use tidelock_protocol::world::strike::{Direction, Files, Flows, Peers};
 use tidelock_protocol::world::{Chance, Damage, DiskFault, HostFault, Impairment};
 use tidelock_protocol::{HostId, Span};
 
+use super::sets::Runs;
 use super::{Bounds, log_uniform, pick};
 use crate::document::{FaultKind, Preset, Signal};
 use crate::faults::ring::{self, Ring};
-use crate::faults::{hold, peer_ranges, usual_grace};
+use crate::faults::{hold, usual_grace};
 
 const MIN_JUMP: Span = Span::from_millis(2);
 /// In parts per billion. A bad crystal is off by 100 ppm, and a clock that is being slewed by 5%.
@@ -334,27 +335,30 @@ impl Target<'_> {
         random: &mut Random,
         fault: impl Fn(Peers, Direction) -> T,
     ) -> Vec<T> {
-        let everyone = (0..self.bounds.hosts.all.len() as u32).map(HostId);
-        let is_spared = |host: &HostId| self.victims.binary_search(host).is_err();
-        let fellows = Vec::from_iter(self.members.iter().copied().filter(is_spared));
-        let peers: Vec<HostId> = match random.below(8) {
+        let (everyone, victims) = (Runs::all(self.bounds.hosts.all.len()), Runs::of(self.victims));
+        let fellows = Runs::of(self.members).without(&victims);
+        let peers = match random.below(8) {
             // The victims still reach each other.
-            0..2 => everyone.clone().filter(is_spared).collect(),
+            0..2 => everyone.without(&victims),
             // Clients still reach them.
             2..5 => fellows,
             // The rest of the group reaches both sides, as a bridge.
             5..7 if self.is_total => fellows,
             5..7 if !fellows.is_empty() => {
-                let count = random.log_uniform(1, (fellows.len() as u64 / 2).max(1)) as usize;
-                let first = random.below((fellows.len() - count + 1) as u64) as usize;
-                fellows[first..first + count].to_vec()
+                let count = random.log_uniform(1, (fellows.len() / 2).max(1));
+                fellows.part(random.below(fellows.len() - count + 1), count)
             }
-            _ => Vec::new(),
+            _ => Runs::default(),
         };
-        let peers = if peers.is_empty() { everyone.collect() } else { peers };
         let ways = [Direction::Both, Direction::Both, Direction::In, Direction::Out];
         let direction = pick(random, &ways);
-        let ranges = peer_ranges(self.bounds.hosts, &peers).into_iter();
-        ranges.map(|peers| fault(peers, direction)).collect()
+        if peers.is_empty() || peers.len() == everyone.len() {
+            return vec![fault(Peers::ALL, direction)];
+        }
+        peers
+            .0
+            .into_iter()
+            .map(|run| fault(Peers { first: run.start, end: run.end }, direction))
+            .collect()
     }
 }

@@ -11,6 +11,7 @@ mod kinds;
 mod mix;
 mod outages;
 mod recoveries;
+mod sets;
 mod untried;
 
 use std::ops::Range;

@@ -12,9 +12,10 @@ use tidelock_protocol::world::chaos::{Aim, Harm, Rank, Rule};
 use tidelock_protocol::world::strike::{Direction, Flows, Peers};
 use tidelock_protocol::{HostId, Instant, Span};
 
-use super::failures::{Dealer, MOMENT, Pool, Round, grace_of, sample};
+use super::failures::{Dealer, MOMENT, Pool, Round, grace_of};
 use super::kinds::{self, Kind, Target};
 use super::mix::{Mix, Weights};
+use super::sets::{Runs, choose, sample};
 use super::{Bounds, log_uniform, pick};
 use crate::document::FaultKind;
 use crate::faults::{hold, peer_ranges};
@@ -233,7 +234,10 @@ impl Shape {
         let mut add = |faults, time| parts.push(Part { harm: Harm::Nuisance, faults, time });
         if self.lag > Span::ZERO && !peers.is_empty() {
             let count = 1 + random.below(peers.len() as u64);
-            let ranges = peer_ranges(target.bounds.hosts, &sample(peers.clone(), count, random));
+            let ranges = peer_ranges(
+                target.bounds.hosts,
+                &choose(&peers, count, target.bounds.edition, random),
+            );
             // It ends well within a restart's grace, which a correct server may spend on sending that output.
             let end = failing.start + Span::from_micros(random.below(self.length.as_micros() / 2));
             add(
@@ -288,9 +292,13 @@ impl Part {
 impl Target<'_> {
     /// The members that aren't victims, or else all other hosts.
     fn nearest_peers(self) -> Vec<HostId> {
-        let is_spared = |host: &HostId| !self.victims.contains(host);
-        let fellows = Vec::from_iter(self.members.iter().copied().filter(is_spared));
-        let everyone = (0..self.bounds.hosts.all.len() as u32).map(HostId);
-        if fellows.is_empty() { everyone.filter(is_spared).collect() } else { fellows }
+        let victims = Runs::of(self.victims);
+        let fellows = Runs::of(self.members).without(&victims);
+        if fellows.is_empty() {
+            Runs::all(self.bounds.hosts.all.len()).without(&victims)
+        } else {
+            fellows
+        }
+        .hosts()
     }
 }

@@ -141,3 +141,23 @@ fn failures_overlap_flap_fill_an_outage_end_unevenly_and_stay_only_if_they_may()
     assert_eq!(share("", stays), 0);
     assert!((35..65).contains(&share("may_stay: true", stays)));
 }
+
+#[test]
+fn a_host_of_a_large_group_gets_no_more_faults_than_one_of_a_small_group() {
+    let most_in_a_rule = |count: usize| {
+        let text = format!(
+            "general: {{ stop_time: 20s }}
+hosts: {{ h: {{ count: {count}, processes: [{{ path: ./a }}] }} }}
+chaos: {{ may_fail: h, also: [wipes] }}"
+        );
+        let of_seed = |seed| {
+            let resolved = resolve(&text, seed);
+            let rules =
+                (0..20).flat_map(|host| plan(resolved.world(), &format!("h{host}")).chaos.rules);
+            rules.map(|rule| rule.faults.len()).max().unwrap_or(0)
+        };
+        (0..16).map(of_seed).max().unwrap()
+    };
+    let (small, large) = (most_in_a_rule(50), most_in_a_rule(600));
+    assert!(small > 4 && large <= 2 * small, "{small} and {large}");
+}

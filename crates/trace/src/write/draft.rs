@@ -44,6 +44,15 @@ pub struct Publication {
     pub durability: Durability,
 }
 
+/// Closes the attachments of the run in `folder` to all but `readers`.
+pub fn confine_attachments(folder: &Path, readers: tidelock_untrusted::Readers) -> Result<()> {
+    let folder = folder.join(layout::ATTACHMENTS);
+    match fs::File::open(&folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        opened => opened.and_then(|folder| readers.confine(&folder)).trying_to("write", &folder),
+    }
+}
+
 impl Draft {
     /// Where the run is meanwhile. Its `hosts` folder is complete.
     pub fn path(&self) -> &Path {

@@ -28,7 +28,7 @@ use zerocopy::IntoBytes;
 
 use self::blocks::BlockFile;
 pub use self::commit::{Durability, commit};
-pub use self::draft::{Draft, Publication};
+pub use self::draft::{Draft, Publication, confine_attachments};
 use self::host::HostWriter;
 pub use self::left_out::{LeftOut, PartialFolder, UnreadFile};
 use self::written::Written;

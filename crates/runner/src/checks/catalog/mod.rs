@@ -1,5 +1,5 @@
 //! The assertions in a host's `/opt/antithesis/catalog`. The SDKs for Python and Java declare none themselves, so
-//! one that never runs is known only from there. What is read joins the run's inputs.
+//! one that never runs is known only from there. The assertions join the run's inputs, as extracts, and the files don't.
 
 mod java;
 mod python;
@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
+use serde::{Deserialize, Serialize};
 use tidelock_inputs::{Fact, Hash, Listing, Name, Result, Source};
 use tidelock_protocol::HostId;
 use tidelock_protocol::lower::Question;
 use tidelock_protocol::world::{FileSource, PlannedFile, World};
 use tidelock_scenario::antithesis::{CATALOG, View};
-use tidelock_scenario::{Requirement, Scenario};
+use tidelock_scenario::{Edition, Requirement, Scenario};
 
 use super::assertions::{Declaration, Kind};
 
@@ -40,7 +41,7 @@ const FUNCTIONS: [(&str, usize, Kind, bool); 15] = [
 ];
 
 /// What each file has, by its content. A large archive takes a second, and a process makes many runs.
-static SCANNED: Mutex<BTreeMap<(Language, Hash), Scan>> = Mutex::new(BTreeMap::new());
+static SCANNED: Mutex<BTreeMap<(Language, Hash), Vec<u8>>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Language {
@@ -48,7 +49,7 @@ enum Language {
     Java,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Scan {
     declarations: Vec<Declaration>,
     /// The file may have further assertions that must be reached.
@@ -85,7 +86,7 @@ pub fn read_all(
                 plan.processes.iter().filter_map(|own| own.lifecycle.container.as_ref());
             let of_containers = containers.filter_map(|own| of_host.of_container(own, plan.is_pod));
             for view in of_containers.chain([of_host.clone()]) {
-                let own = Files { view, source, listing }.catalog()?;
+                let own = Files { view, source, listing, edition: scenario.edition() }.catalog()?;
                 all.declarations.extend(own.declarations);
                 all.unread = all.unread.or(own.unread);
             }
@@ -95,11 +96,23 @@ pub fn read_all(
     Ok(catalogs)
 }
 
+/// Lets `source` give the assertions of any file.
+pub fn with_extracts(source: Source) -> Source {
+    source
+        .with_extract(Language::Python.extract_name(), |hash, bytes| {
+            Language::Python.extract(hash, bytes)
+        })
+        .with_extract(Language::Java.extract_name(), |hash, bytes| {
+            Language::Java.extract(hash, bytes)
+        })
+}
+
 /// What one host has before it starts, by its own paths.
 struct Files<'a> {
     view: View,
     source: &'a Source,
     listing: &'a mut Listing,
+    edition: Edition,
 }
 
 enum Entry {
@@ -117,6 +130,24 @@ impl Language {
             "jar" | "war" | "ear" | "class" => Some(Self::Java),
             _ => None,
         }
+    }
+
+    fn extract_name(self) -> &'static str {
+        match self {
+            Self::Python => "(its assertions in Python)",
+            Self::Java => "(its assertions in Java)",
+        }
+    }
+
+    /// Returns the file's [`Scan`] as JSON.
+    fn extract(self, hash: Hash, bytes: &[u8]) -> Vec<u8> {
+        let scanned = || SCANNED.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = scanned().get(&(self, hash)) {
+            return known.clone();
+        }
+        let extract = serde_json::to_vec(&self.scan(bytes)).expect("it has only text and flags");
+        scanned().insert((self, hash), extract.clone());
+        extract
     }
 
     fn scan(self, bytes: &[u8]) -> Scan {
@@ -167,16 +198,19 @@ impl Files<'_> {
     }
 
     fn scan(&mut self, language: Language, lower: &Name) -> Result<Scan> {
-        let Fact::Blake3(hash) = self.listing.record(self.source, Question::Content, lower)? else {
-            return Ok(Scan { has_gap: true, ..Scan::default() });
+        let lists_file = self.edition <= Edition::UntilFormat11;
+        let path = if lists_file {
+            lower.clone()
+        } else {
+            Name::from(&*lower.as_path().join(language.extract_name()))
         };
-        let scanned = || SCANNED.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(known) = scanned().get(&(language, hash)) {
-            return Ok(known.clone());
-        }
-        let scan = language.scan(&self.source.read(lower, hash)?);
-        scanned().insert((language, hash), scan.clone());
-        Ok(scan)
+        let unknown = Scan { has_gap: true, ..Scan::default() };
+        let Fact::Blake3(hash) = self.listing.record(self.source, Question::Content, &path)? else {
+            return Ok(unknown);
+        };
+        let bytes = self.source.read(&path, hash)?;
+        let extract = if lists_file { language.extract(hash, &bytes) } else { bytes };
+        Ok(serde_json::from_slice(&extract).unwrap_or(unknown))
     }
 
     /// Returns the path that `path` leads to through all links, and what is there.

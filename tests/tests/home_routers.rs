@@ -90,6 +90,39 @@ fn upnpc_gets_a_port_for_its_lifetime() {
     }
 }
 
+/// Prints how many answers a search for everything gets, and the type of each argument of `AddPortMapping`.
+const DESCRIBE: &str = r#"
+import re, socket, time, urllib.parse, urllib.request, xml.etree.ElementTree as xml
+s = socket.socket(type=socket.SOCK_DGRAM)
+s.sendto(b"M-SEARCH * HTTP/1.1\r\nST: ssdp:all\r\n\r\n", ("239.255.255.250", 1900))
+answers = [s.recv(2000).decode() for _ in range(10)]
+location = re.search(r"LOCATION: (\S+)", answers[0])[1]
+fetch = lambda path: xml.parse(urllib.request.urlopen(urllib.parse.urljoin(location, path)))
+service = fetch(fetch("").findall(".//{*}SCPDURL")[-1].text)
+types = {it.findtext("{*}name"): it.findtext("{*}dataType") for it in service.iterfind(".//{*}stateVariable")}
+typed = {
+    action.findtext("{*}name"): [types[it.text] for it in action.iterfind(".//{*}relatedStateVariable")]
+    for action in service.iterfind(".//{*}action")
+}
+print(len(set(answers)), *typed["AddPortMapping"])
+"#;
+
+#[test]
+fn a_nat_describes_its_devices_and_the_types_of_its_arguments() {
+    let bench = Bench::default();
+    bench.write("describe.py", DESCRIBE);
+    let scenario = "
+general: { stop_time: 9s }
+hosts:
+  router: { nat: { port_mapping: [upnp] } }
+  home: { behind: router, processes: [{ path: python3, args: /scenario/describe.py }] }";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(
+        bench.output("run", "home", "stdout"),
+        "10 string ui2 string ui2 string boolean string ui4\n"
+    );
+}
+
 #[test]
 fn a_nat_grants_nothing_unless_it_is_told_to() {
     assert_eq!(port_mapping("[upnp]", NATPMPC).0, "closed\n".repeat(4));

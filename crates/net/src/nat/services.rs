@@ -119,13 +119,14 @@ impl Nat {
             let inners = &self.services.inner_addresses;
             let is_near = |inner: &&Ipv4Addr| inner.octets()[..3] == client.octets()[..3];
             let inner = *inners.iter().find(is_near).unwrap_or(&inners[inners.len() - 1]);
-            let (source, answer) = match incoming.destination.is_multicast() {
+            let (source, answers) = match incoming.destination.is_multicast() {
                 true => (inner.into(), upnp::answer_search(request, inner)),
                 false => {
-                    (incoming.destination, self.answer_nat_pmp(&Asking { now, client, request }))
+                    let answer = self.answer_nat_pmp(&Asking { now, client, request });
+                    (incoming.destination, Vec::from_iter(answer))
                 }
             };
-            if let Some(answer) = answer {
+            for answer in answers {
                 let to = Outgoing {
                     destination: Some(incoming.source),
                     source: Some(source),

@@ -1,6 +1,7 @@
 //! An Internet Gateway Device of UPnP, version 1: discovery by SSDP, its description, and the actions of
 //! `WANIPConnection` that map ports. A host may ask only for ports that lead to itself.
 
+use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
@@ -25,6 +26,8 @@ const DEVICES: [(&str, &str); 3] = [
     ("WANConnectionDevice", "WANIPConnection"),
 ];
 const UUID: &str = "uuid:74696465-6c6f-636b-0000-00000000000";
+
+const VERSION: &str = "<specVersion><major>1</major><minor>0</minor></specVersion>";
 
 const KEY: &str = "RemoteHost ExternalPort Protocol";
 const DETAILS: &str = "InternalPort InternalClient Enabled PortMappingDescription LeaseDuration";
@@ -59,20 +62,33 @@ fn header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
     fields.find(|(key, _)| key.eq_ignore_ascii_case(name)).map(|(_, value)| value.trim())
 }
 
-/// The answer to a search for something that the NAT is. `inner` is its address.
-pub fn answer_search(request: &[u8], inner: Ipv4Addr) -> Option<Vec<u8>> {
-    let request = str::from_utf8(request).ok().filter(|text| text.starts_with("M-SEARCH "))?;
-    let each =
-        DEVICES.iter().flat_map(|(device, service)| [("device", device), ("service", service)]);
-    let own = each.map(|(kind, name)| format!("{URN}:{kind}:{name}:1"));
-    let wanted = header(request, "ST")?;
-    let target =
-        own.chain(["upnp:rootdevice".into()]).find(|own| own == wanted || wanted == "ssdp:all")?;
-    let answer = format!(
-        "HTTP/1.1 200 OK\r\nCACHE-CONTROL: max-age=1800\r\nST: {target}\r\nUSN: {UUID}0::{target}\r\nEXT:\r\n\
-         SERVER: Linux/6.1 UPnP/1.0 Tidelock/1\r\nLOCATION: http://{inner}:{CONTROL_PORT}/root.xml\r\n\r\n"
-    );
-    Some(answer.into())
+/// The answers to a search, one for each thing that the NAT is and that is sought: UPnP's Device Architecture 1.0, 1.2.3.
+/// `inner` is the NAT's address.
+pub fn answer_search(request: &[u8], inner: Ipv4Addr) -> Vec<Vec<u8>> {
+    let request = str::from_utf8(request).ok().filter(|text| text.starts_with("M-SEARCH "));
+    let wanted = request.and_then(|request| header(request, "ST")).unwrap_or_default();
+    let each = DEVICES.iter().enumerate().flat_map(|(depth, (device, service))| {
+        [
+            format!("{URN}:device:{device}:1"),
+            format!("{URN}:service:{service}:1"),
+            format!("{UUID}{depth}"),
+        ]
+        .map(|target| (depth, target))
+    });
+    let all = each.chain([(0, "upnp:rootdevice".into())]);
+    let answer = |(depth, target): (usize, String)| {
+        let name = if target.starts_with(UUID) {
+            target.clone()
+        } else {
+            format!("{UUID}{depth}::{target}")
+        };
+        format!(
+            "HTTP/1.1 200 OK\r\nCACHE-CONTROL: max-age=1800\r\nST: {target}\r\nUSN: {name}\r\nEXT:\r\n\
+             SERVER: Linux/6.1 UPnP/1.0 Tidelock/1\r\nLOCATION: http://{inner}:{CONTROL_PORT}/root.xml\r\n\r\n"
+        )
+        .into()
+    };
+    all.filter(|(_, target)| target == wanted || wanted == "ssdp:all").map(answer).collect()
 }
 
 fn description() -> String {
@@ -86,15 +102,32 @@ fn description() -> String {
              <controlURL>/control</controlURL><eventSubURL>/events</eventSubURL></service></serviceList>{inner}</device>"
         )
     });
-    format!(
-        r#"<root xmlns="{URN}:device-1-0"><specVersion><major>1</major><minor>0</minor></specVersion>{devices}</root>"#
-    )
+    format!(r#"<root xmlns="{URN}:device-1-0">{VERSION}{devices}</root>"#)
 }
 
+/// The state variable that gives an argument its type, and that type, as `WANIPConnection:1` has them.
+fn variable_of(argument: &'static str) -> (&'static str, &'static str) {
+    match argument {
+        "Protocol" => ("PortMappingProtocol", "string"),
+        "Enabled" => ("PortMappingEnabled", "boolean"),
+        "LeaseDuration" => ("PortMappingLeaseDuration", "ui4"),
+        "PortMappingIndex" => ("PortMappingNumberOfEntries", "ui2"),
+        "ExternalPort" | "InternalPort" => (argument, "ui2"),
+        "RSIPAvailable" | "NATEnabled" => (argument, "boolean"),
+        "Uptime" => (argument, "ui4"),
+        _ => (argument, "string"),
+    }
+}
+
+/// The service's description: UPnP's Device Architecture 1.0, 2.3.
 fn list_of_actions() -> String {
     let arguments = |lists, direction| -> String {
         let argument = |name| {
-            format!("<argument><name>New{name}</name><direction>{direction}</direction></argument>")
+            format!(
+                "<argument><name>New{name}</name><direction>{direction}</direction>\
+                 <relatedStateVariable>{}</relatedStateVariable></argument>",
+                variable_of(name).0
+            )
         };
         names(lists).map(argument).collect()
     };
@@ -102,9 +135,15 @@ fn list_of_actions() -> String {
         let all = arguments(given, "in") + &arguments(results, "out");
         format!("<action><name>{name}</name><argumentList>{all}</argumentList></action>")
     });
+    let all =
+        ACTIONS.into_iter().flat_map(|(_, given, results)| names(given).chain(names(results)));
+    let variables = BTreeSet::from_iter(all.map(variable_of)).into_iter().map(|(name, kind)| {
+        format!(r#"<stateVariable sendEvents="no"><name>{name}</name><dataType>{kind}</dataType></stateVariable>"#)
+    });
+    let (actions, variables) = (actions.concat(), String::from_iter(variables));
     format!(
-        r#"<scpd xmlns="{URN}:service-1-0"><actionList>{}</actionList></scpd>"#,
-        actions.concat()
+        "<scpd xmlns=\"{URN}:service-1-0\">{VERSION}<actionList>{actions}</actionList>\
+         <serviceStateTable>{variables}</serviceStateTable></scpd>"
     )
 }
 

@@ -13,7 +13,7 @@ use super::cubic::Cubic;
 
 /// RFC 6928.
 pub const INITIAL_CWND: u32 = 10;
-const INFINITE_SSTHRESH: u32 = i32::MAX as u32;
+pub const INFINITE_SSTHRESH: u32 = i32::MAX as u32;
 
 pub struct Congestion {
     pub cwnd: u32,

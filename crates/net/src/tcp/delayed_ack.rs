@@ -8,6 +8,8 @@ use super::DEFAULT_MSS;
 
 pub const DELAY: Span = Span::from_millis(40);
 const MAX_QUICKACKS: u8 = 16;
+/// Linux's `TCP_MIN_MSS`.
+const MIN_MSS: u32 = 88;
 
 pub struct DelayedAck {
     /// An acknowledgment is waiting to be pulled.
@@ -17,6 +19,8 @@ pub struct DelayedAck {
     pub last_ack_sent: u64,
     /// Our guess at the peer's full segment.
     pub rcv_mss: u32,
+    /// The length of the last segment, if that was shorter and didn't end a write, and else zero.
+    last_short_bytes: u32,
     pub last_data: Instant,
     /// Data has been answered with data, so a delay is likely to pay.
     pub pingpong: bool,
@@ -36,6 +40,7 @@ impl DelayedAck {
             deadline: Instant::NEVER,
             last_ack_sent: 0,
             rcv_mss: DEFAULT_MSS,
+            last_short_bytes: 0,
             last_data: now,
             pingpong: false,
             quick: MAX_QUICKACKS,
@@ -46,6 +51,13 @@ impl DelayedAck {
 
     /// `rcv_nxt` is the position that we expect after these `bytes`.
     pub fn on_data(&mut self, now: Instant, bytes: u32, has_push: bool, rcv_nxt: u64, rto: Span) {
+        // Two equal segments within a write are full ones, however short: Linux's `tcp_measure_rcv_mss`.
+        let may_be_full = !has_push && (MIN_MSS..self.rcv_mss).contains(&bytes);
+        let last =
+            core::mem::replace(&mut self.last_short_bytes, if may_be_full { bytes } else { 0 });
+        if may_be_full && bytes == last {
+            self.rcv_mss = bytes;
+        }
         let is_short = bytes < self.rcv_mss;
         self.pushed_twice |= is_short && self.pushed;
         self.pushed |= is_short || has_push;

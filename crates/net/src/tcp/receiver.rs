@@ -12,6 +12,10 @@ use crate::{Error, Fault, Options};
 
 /// No segment is longer, even on `lo`.
 const MAX_SEGMENT_BYTES: u32 = 64 << 10;
+/// RFC 7323, 2.3.
+const MAX_WINDOW_BYTES: u64 = 1 << 30;
+/// A sender's first window, of ten full segments.
+const FIRST_ROUND_BYTES: u32 = 14_480;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Arrival {
@@ -86,11 +90,14 @@ impl Receiver {
                 buffer_bytes: options.initial_receive_buffer_bytes,
                 rtt: None,
                 round: (Instant::ZERO, first),
-                max_read_bytes: 14_480,
+                max_read_bytes: 0,
             },
             segment_ends: options.notes_segments.then(Box::default),
         };
-        receiver.wnd_end += u64::from(receiver.syn_window(options));
+        let window_bytes = receiver.syn_window(options);
+        receiver.wnd_end += u64::from(window_bytes);
+        // The buffer grows only after a round that has read more than this, so a small window must allow that.
+        receiver.tuning.max_read_bytes = FIRST_ROUND_BYTES.min(u32::from(window_bytes) / 2).max(1);
         receiver
     }
 
@@ -299,7 +306,7 @@ impl Receiver {
         }
         tuning.round = (now, self.copied_seq);
         let (read, before) =
-            ((self.copied_seq - read_then).min(1 << 24), u64::from(tuning.max_read_bytes));
+            ((self.copied_seq - read_then).min(MAX_WINDOW_BYTES), u64::from(tuning.max_read_bytes));
         if read > before {
             let window = 2 * read + 16 * u64::from(rcv_mss);
             let window = window + 2 * window * (read - before) / before;

@@ -35,7 +35,7 @@ use core::ops::Range;
 use tidelock_protocol::{Instant, Span};
 
 use super::bbr::Feedback;
-use super::congestion::Congestion;
+use super::congestion::{Congestion, INFINITE_SSTHRESH};
 use super::rtt::RttEstimator;
 use super::scoreboard::{AckInfo, Scoreboard};
 use super::statistics::DeliveryRate;
@@ -166,7 +166,8 @@ impl Recovery {
             self.check_echo(segment);
         }
         if self.ca_state != CaState::Open && flight.start >= self.episode.flight.end {
-            if self.is_reducing() {
+            // A recovery that began under BBR has set no threshold.
+            if self.is_reducing() && self.congestion.ssthresh < INFINITE_SSTHRESH {
                 self.congestion.cwnd = self.congestion.ssthresh;
             }
             self.ca_state = CaState::Open;

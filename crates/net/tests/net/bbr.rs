@@ -73,3 +73,22 @@ fn bbr_speeds_up_again_after_a_dip() {
     let megabits = (after - before) * 8 / 10_000_000;
     assert!(megabits >= 18, "{megabits}");
 }
+
+#[test]
+fn a_change_from_bbr_within_a_recovery_leaves_a_modest_window() {
+    let network = &mut path(300, 2, 1);
+    let (address, options) =
+        (network.v4(0, 1), Options { congestion_control: Bbr, ..Options::default() });
+    let mut flows = [Flow::new(network, [(1, usize::MAX), (0, 0)], address, 128 << 10, options)];
+    let (id, mut has_changed) = (flows[0].client.socket.unwrap(), false);
+    for millis in 1000..3000 {
+        run_flows(network, &mut flows, at_millis(millis));
+        let (now, stack) = (network.now, network.stack(1));
+        let info = stack.tcp_info(now, id);
+        assert!(info.cwnd < 10_000, "{}", info.cwnd);
+        if info.ca_state == 3 && !core::mem::replace(&mut has_changed, true) {
+            stack.configure(now, id, |options| options.congestion_control = Cubic);
+        }
+    }
+    assert!(has_changed);
+}

@@ -1,6 +1,8 @@
 //! Flows fill their links, and share them.
 
+use tidelock_net::Options;
 use tidelock_protocol::Span;
+use tidelock_protocol::world::network::{CongestionControl, NetworkPlan};
 use tidelock_protocol::world::{Chance, Conditions};
 
 use crate::support::{Flow, Network, at_millis, link, run_flows};
@@ -124,4 +126,37 @@ fn a_distant_flow_gets_its_share_of_a_downlink() {
     let links = [link(5, 20), link(5, 100), link(25, 100), link(100, 100)];
     let rates = goodputs(&links, &[(1, 0), (2, 0), (3, 0)], 10, 50);
     assert!(rates.iter().sum::<f64>() > 18.0 && fairness(&rates) > 0.9, "{rates:?}");
+}
+
+/// Returns the size of the receiver's buffer after a transfer of so many seconds, from host 0 to host 1.
+fn tuned_buffer_bytes(hosts: [(Conditions, Option<u32>); 2], options: Options, secs: u64) -> u32 {
+    let plans = hosts.map(|(link, mtu)| (link, NetworkPlan { mtu, ..NetworkPlan::default() }));
+    let network = &mut Network::with_plans(1, &plans);
+    let address = network.v4(1, 80);
+    let mut flows = [Flow::new(network, [(0, usize::MAX), (1, 0)], address, 32 << 10, options)];
+    run_flows(network, &mut flows, at_millis(secs * 1000));
+    network.stack(1).queues(flows[0].server.socket.unwrap()).receive_capacity
+}
+
+#[test]
+fn the_receive_buffer_grows_from_any_size_and_with_any_segments() {
+    for initial_receive_buffer_bytes in [4096, 16_384, 131_072] {
+        for mtus in [[None, None], [Some(576), None], [None, Some(576)]] {
+            let options = Options { initial_receive_buffer_bytes, ..Options::default() };
+            let bytes = tuned_buffer_bytes(mtus.map(|mtu| (link(40, 30), mtu)), options, 12);
+            assert!(bytes > 1 << 20, "{initial_receive_buffer_bytes}, {mtus:?}: {bytes}");
+        }
+    }
+}
+
+#[test]
+fn the_receive_buffer_grows_to_twice_what_the_longest_and_fastest_path_holds() {
+    let options = Options {
+        congestion_control: CongestionControl::Bbr,
+        max_receive_buffer_bytes: 512 << 20,
+        max_send_buffer_bytes: 128 << 20,
+        ..Options::default()
+    };
+    let bytes = tuned_buffer_bytes([(link(300, 1000), None); 2], options, 24);
+    assert!(bytes > 256 << 20, "{bytes}");
 }

@@ -187,6 +187,29 @@ print(len({s.recvfrom(9)[1] for _ in range(3)}))'";
 }
 
 #[test]
+fn a_routes_preference_and_a_random_link_local_address_stop_the_run_by_name() {
+    for (command, name) in [
+        ("ip route add fd09::/64 dev eth0 pref high", "RTM_NEWROUTE"),
+        ("echo 3 > /proc/sys/net/ipv6/conf/eth0/addr_gen_mode", "addr_gen_mode"),
+    ] {
+        let host =
+            format!("{{ user: root, processes: [{{ path: sh, args: [-c, '{command}'] }}] }}");
+        let scenario = format!("{{ general: {{ stop_time: 9s }}, hosts: {{ a: {host} }} }}");
+        Bench::default().run(&scenario, "run", "").expect(3).says(name);
+    }
+}
+
+#[test]
+fn an_address_is_no_source_once_its_preferred_lifetime_is_over() {
+    let script =
+        "ip addr add 2001:db8::1/64 dev eth0; ip addr add 2001:db8::2/64 dev eth0 preferred_lft 2
+for _ in 1 2; do ip route get 2001:db8::3 | grep -o 'src [^ ]*'; sleep 3; done";
+    let bench =
+        run(script, "hosts: { a: { processes: [{ path: sh, args: /scenario/script.sh }] } }");
+    assert_eq!(bench.output("run", "a", "stdout"), "src 2001:db8::2\nsrc 2001:db8::1\n");
+}
+
+#[test]
 fn ifconfig_and_route_change_the_tables_until_the_power_fails() {
     let script = "set -e
 ip route | grep -c '^10\\.' || true

@@ -39,11 +39,41 @@ fn each_boot_begins_with_them_and_the_hosts_own_win() {
 fn one_that_cannot_be_obeyed_stops_the_run_by_name() {
     let bench = Bench::default();
     bench.write("show.py", SHOW);
-    for setting in
-        ["net.core.rmem_mx: 1", "net.ipv4.tcp_sack: 0", "net.core.wmem_max: much", "net.core: 1"]
-    {
+    for setting in [
+        "net.ipv4.tcp_mtu_probing: 1",
+        "net.core.rmem_mx: 1",
+        "net.ipv4.tcp_sack: 0",
+        "net.core.wmem_max: much",
+        "net.core: 1",
+    ] {
         let ended = bench.run(&with_settings(setting), &setting.replace(": ", ""), "").expect(3);
         ended.says("UnsupportedSysctl").says(&setting.replace(": ", "="));
     }
     bench.run(&with_settings("../self/comm: a"), "run", "").expect(2).says("name of a sysctl");
+}
+
+#[test]
+fn the_default_buffers_are_those_of_every_socket_but_tcps() {
+    let bench = Bench::default();
+    bench.write(
+        "show.py",
+        "from socket import *
+listener = socket(AF_UNIX)
+listener.bind('\\0name'); listener.listen()
+client = socket(AF_UNIX)
+client.connect('\\0name')
+pair = socketpair(type=SOCK_DGRAM)
+for s in socket(type=SOCK_DGRAM), socket(AF_NETLINK, SOCK_RAW), pair[1], client, listener.accept()[0]:
+    print(s.getsockopt(SOL_SOCKET, SO_SNDBUF), s.getsockopt(SOL_SOCKET, SO_RCVBUF))
+print(pair[0].send(bytes(500_000)), flush=True)",
+    );
+    bench
+        .run(
+            &with_settings("net.core.wmem_default: 2000000, net.core.rmem_default: 3000000"),
+            "run",
+            "",
+        )
+        .expect(0);
+    let printed = bench.output("run", "host", "stdout");
+    assert!(printed.starts_with(&("2000000 3000000\n".repeat(5) + "500000\n")), "{printed}");
 }

@@ -120,6 +120,52 @@ def reverse_paths() -> None:
         show(f"rp_filter {mode}, from nowhere", left, udp("10.9.0.7", "10.2.0.2"))
 
 
+def rules_by_source() -> None:
+    ip("route add 20.0.0.0/8 dev left", "route add default dev right table 100", "rule add from 10.1.0.1 lookup 100")
+    for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+        with socket.socket(type=kind) as client:
+            client.setblocking(False)
+            if client.connect_ex(("20.0.0.1", 9)) == 0:
+                client.send(b"x")
+        show("connected with no source")
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(b"x", ("20.0.0.1", 9))
+    show("sent with no source")
+    Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")
+    for name, file in ("left", left), ("right", right):
+        for own in "10.1.0.1", "10.2.0.1":
+            print(f"strictly filtered, by {name} to {own}:", is_delivered(file, "20.0.0.9", own))
+    Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("0")
+    ip("rule del from 10.1.0.1 lookup 100")
+
+
+def is_delivered(file: int, source: str, destination: str) -> bool:
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("", 9))
+        os.write(file, udp(source, destination))
+        return bool(select.select([receiver], [], [], 0)[0])
+
+
+def settings() -> None:
+    for value in "10":
+        Path("/proc/sys/net/ipv4/conf/left/accept_local").write_text(value)
+        print(f"accept_local {value}:", is_delivered(left, "10.2.0.1", "10.1.0.1"))
+    for value in "10":
+        Path("/proc/sys/net/ipv6/conf/default/addr_gen_mode").write_text(value)
+        file = attach("third")
+        ip("link set third up")
+        print(f"addr_gen_mode {value}:", b"fe80" in subprocess.check_output(["ip", "addr", "show", "third"]))
+        os.close(file)
+    for lifetime in "0", "forever", "0":
+        ip(f"addr replace fd01::99/64 dev left preferred_lft {lifetime}")
+        while b"tentative" in subprocess.check_output(["ip", "addr"]):
+            pass
+        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as sender:
+            sender.connect(("fd01::98", 9))
+            print(f"preferred_lft {lifetime}:", sender.getsockname()[0])
+    ip("addr del fd01::99/64 dev left")
+
+
 def datagram_discovery() -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
         sender.setsockopt(0, IP_RECVERR, 1)
@@ -197,6 +243,8 @@ ip("link set lo up")
 forwarding("10.1.0.2", "10.2.0.2", "10.2.0.1", ["10.7.0.1", "10.8.0.1", "10.9.0.1"], "ipv4/ip_forward")
 forwarding("fd01::2", "fd02::2", "fd02::1", ["fd07::1", "fd08::1", "fd09::1"], "ipv6/conf/all/forwarding")
 reverse_paths()
+rules_by_source()
+settings()
 datagram_discovery()
 stream_discovery()
 offloads()

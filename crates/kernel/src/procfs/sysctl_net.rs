@@ -84,12 +84,12 @@ const IPV4: Table = &[
                 "ip_dynaddr": "0", "ip_early_demux": "1", "tcp_early_demux": "1", "tcp_low_latency": "0",
                 "tcp_mem": "188319\t251092\t376638",
                 "tcp_no_metrics_save": "1", "udp_early_demux": "1", "udp_mem": "376638\t502185\t753276",
-                "udp_rmem_min": "4096", "udp_wmem_min": "4096", "tcp_mtu_probing": "0",
+                "udp_rmem_min": "4096", "udp_wmem_min": "4096",
             }
             Obeyed {
                 "icmp_echo_ignore_all": "0", "icmp_echo_ignore_broadcasts": "1", "igmp_max_memberships": "20",
                 "ip_local_reserved_ports": "", "ip_no_pmtu_disc": "0", "ip_nonlocal_bind": "0",
-                "tcp_abort_on_overflow": "0", "tcp_ecn": "0",
+                "tcp_abort_on_overflow": "0", "tcp_ecn": "0", "tcp_mtu_probing": "0",
                 "tcp_orphan_retries": "0", "tcp_retries1": "3", "tcp_rfc1337": "0", "tcp_stdurg": "0",
                 "tcp_syncookies": "1", "tcp_tw_reuse": "2",
             }
@@ -115,6 +115,7 @@ const IPV4: Table = &[
 ];
 
 const IPV4_INTERFACE: Table = &[
+    ("accept_local", ACCEPT_LOCAL),
     ("forwarding", V4_FORWARDING),
     ("promote_secondaries", PROMOTE_SECONDARIES),
     ("rp_filter", RP_FILTER),
@@ -125,7 +126,7 @@ const IPV4_INTERFACE: Table = &[
                 "mc_forwarding": "0", "proxy_arp": "0", "route_localnet": "0",
             }
             Setting {
-                "accept_local": "0", "accept_redirects": "0", "accept_source_route": "0", "arp_accept": "0",
+                "accept_redirects": "0", "accept_source_route": "0", "arp_accept": "0",
                 "arp_announce": "0", "arp_filter": "0", "arp_ignore": "0", "arp_notify": "0",
                 "force_igmp_version": "0", "log_martians": "0",
                 "secure_redirects": "0", "send_redirects": "0",
@@ -156,6 +157,7 @@ const IPV6: Table = &[
 ];
 
 const IPV6_INTERFACE: Table = &[
+    ("addr_gen_mode", ADDR_GEN_MODE),
     ("disable_ipv6", DISABLE_IPV6),
     ("forwarding", V6_FORWARDING),
     (
@@ -167,7 +169,7 @@ const IPV6_INTERFACE: Table = &[
             }
             Setting {
                 "accept_dad": "0", "accept_ra": "0", "accept_redirects": "0", "accept_source_route": "0",
-                "addr_gen_mode": "0", "autoconf": "0", "dad_transmits": "0", "force_mld_version": "0",
+                "autoconf": "0", "dad_transmits": "0", "force_mld_version": "0",
                 "max_addresses": "16", "router_solicitations": "0",
             }
         }),
@@ -226,6 +228,22 @@ const RP_FILTER: Shape = Control(
     |kernel, subject| show(kernel, subject, |it| it.reverse_path_filter),
     |kernel, subject, text| {
         change(kernel, subject, text, false, |it, mode| it.reverse_path_filter = mode)
+    },
+);
+const ACCEPT_LOCAL: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| it.accepts_local.into()),
+    |kernel, subject, text| {
+        change(kernel, subject, text, false, |it, on| it.accepts_local = on != 0)
+    },
+);
+/// We lack the modes that make an address from a secret or at random.
+const ADDR_GEN_MODE: Shape = Control(
+    |kernel, subject| show(kernel, subject, |it| (!it.makes_link_local).into()),
+    |kernel, subject, text| match number_in(text)? {
+        0 | 1 => change(kernel, subject, text, true, |it, mode| it.makes_link_local = mode == 0),
+        _ => {
+            Err(Error::unsupported("write:/proc/sys/net/ipv6/conf/*/addr_gen_mode", Errno::EACCES))
+        }
     },
 );
 const PROMOTE_SECONDARIES: Shape = Control(

@@ -227,7 +227,8 @@ impl Socket {
         let (settings, waiting) = (settings.into(), waiting.into());
         let blank = Self::new(self.identity, channel, endpoint);
         let socket = Self { settings, waiting, ..blank };
-        tuning::follow(kernel, &socket, false);
+        // A Unix connection inherits no buffer from its listener.
+        tuning::follow(kernel, &socket, self.identity.family == AF_UNIX);
         Ok((socket, peer))
     }
 

@@ -19,6 +19,7 @@ pub enum Tunable {
     MostSendBuffer,
     /// What the TCP option of this name is, for each socket that has not set it.
     Tcp(u32),
+    /// `rmem_default` or `wmem_default`, for every new socket but TCP's.
     DatagramBuffer(Side),
     /// The three values of `tcp_rmem` or `tcp_wmem`. The least is for a shortage of memory, which no host has.
     LeastStreamBuffer(Side),
@@ -146,6 +147,9 @@ pub(super) fn follow(kernel: &mut Kernel, socket: &Socket, is_new: bool) {
                 .network
                 .stack
                 .configure(kernel.now, id, |it| tunable.apply(value, is_tcp, is_new, it));
+        } else if let (Tunable::DatagramBuffer(side), true) = (tunable, is_new) {
+            let name = if side == Side::Send { SO_SNDBUF } else { SO_RCVBUF };
+            options::resize_buffer(kernel, socket, name, value);
         }
     }
 }

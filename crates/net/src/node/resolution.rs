@@ -192,9 +192,7 @@ impl Node<'_> {
         let is_holder = known.is_some_and(|(holder, _)| holder == Some(sender));
         let trusted_until = match kind {
             DiscoveryKind::Question => {
-                // As with Linux's default `arp_ignore`, IPv4 answers for the addresses of all interfaces.
-                let routing = self.stack.routing();
-                if routing.is_on_ethernet(target) || target.is_ipv4() && routing.is_own(target) {
+                if self.stack.routing().is_on_ethernet(target) {
                     self.tell(sender, DiscoveryKind::Answer, target);
                 }
                 return;

@@ -24,7 +24,7 @@ pub struct Address {
     pub prefix_bits: u8,
     pub broadcast: Option<Ipv4Addr>,
     pub scope: u8,
-    /// Linux's `IFA_F_*`, of which the two below have an effect.
+    /// Linux's `IFA_F_*`, of which those below have an effect.
     pub flags: u32,
     /// An IPv4 address's name, if that isn't its interface's.
     pub label: Option<Box<str>>,
@@ -37,6 +37,8 @@ pub struct Address {
 impl Address {
     /// An earlier IPv4 address of the interface is in the same network.
     pub const SECONDARY: u32 = 0x1;
+    /// Its preferred lifetime is over, so IPv6 takes it for a source only if there is no other.
+    pub const DEPRECATED: u32 = 0x20;
     pub const NO_PREFIX_ROUTE: u32 = 0x200;
 
     pub fn new(interface: u32, local: IpAddr, prefix_bits: u8) -> Self {
@@ -57,6 +59,28 @@ impl Address {
 
     pub fn network(&self) -> Prefix {
         Prefix::around(if self.local.is_ipv4() { self.peer } else { self.local }, self.prefix_bits)
+    }
+
+    /// When it is next deprecated or deleted.
+    pub(super) fn next_expiry(&self) -> Instant {
+        if self.is_deprecated() {
+            self.valid_until
+        } else {
+            self.preferred_until.min(self.valid_until)
+        }
+    }
+
+    fn is_deprecated(&self) -> bool {
+        self.flags & Self::DEPRECATED != 0
+    }
+
+    /// Whether the two may bring one and the same route. A secondary address brings none to its network.
+    fn may_share_routes_with(&self, other: &Self) -> bool {
+        self.interface == other.interface
+            && (self.local == other.local
+                || self.peer == other.peer
+                || self.broadcast.is_some() && self.broadcast == other.broadcast
+                || !self.is_secondary() && self.network() == other.network())
     }
 
     fn is_secondary(&self) -> bool {
@@ -116,6 +140,7 @@ impl Routing {
             replaces.then_some(()).ok_or(Error::Exists)?;
             let old = &mut self.addresses[place];
             (old.preferred_until, old.valid_until) = (new.preferred_until, new.valid_until);
+            old.flags = old.flags & !Address::DEPRECATED | new.flags & Address::DEPRECATED;
             let renewed = old.clone();
             self.note(Entry::Address(renewed), false);
             return Ok(());
@@ -144,7 +169,7 @@ impl Routing {
 
     fn primary_for(&self, address: &Address) -> Option<&Address> {
         let mut all = self.addresses.iter().filter(|other| !other.is_secondary());
-        all.find(|other| address.local.is_ipv4() && other.shares_network_with(address))
+        address.local.is_ipv4().then(|| all.find(|other| other.shares_network_with(address)))?
     }
 
     /// IPv4's primary addresses come first, the nearer scopes before the wider. For IPv6 it is the wider
@@ -191,14 +216,15 @@ impl Routing {
             heir.flags &= !Address::SECONDARY;
             self.addresses.insert(self.place_for(heir), heir.clone());
         }
-        for other in &self.addresses {
+        for other in self.addresses.iter().filter(|other| other.may_share_routes_with(&gone)) {
             let needed = self.routes_of(other);
             orphans.retain(|orphan| !needed.contains(orphan));
         }
         self.note(Entry::Address(gone.clone()), true);
         // The attachment chooses the source of some.
         let is_like = |route: &Route, orphan: &Route| {
-            Route { source: orphan.source, ..route.clone() } == *orphan
+            route.to == orphan.to
+                && Route { source: orphan.source, ..route.clone() } == *orphan
                 && (route.source == orphan.source || route.kind == RouteKind::Unicast)
         };
         for orphan in orphans {
@@ -294,7 +320,7 @@ impl Routing {
         neighbouring.or_else(|| own().next()).or_else(|| others.next()).map(|it| it.local)
     }
 
-    /// The source of an IPv6 packet that goes by `interface`: RFC 6724, section 5, rules 1, 2, 5, 6 and 8.
+    /// The source of an IPv6 packet that goes by `interface`: RFC 6724, section 5, rules 1 to 3, 5, 6 and 8.
     pub(super) fn v6_source(&self, interface: u32, destination: IpAddr) -> Option<IpAddr> {
         let reach = scope_of(destination);
         let is_unique_local = |address| leading_bits(address) >> 121 == 0x7e;
@@ -312,6 +338,7 @@ impl Routing {
                 } else {
                     (false, !address.scope)
                 },
+                !address.is_deprecated(),
                 address.interface == interface,
                 is_unique_local(address.local) == is_unique_local(destination),
                 shared.min(address.prefix_bits.into()),

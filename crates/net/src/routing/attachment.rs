@@ -1,6 +1,6 @@
 //! The tables that a host boots with, which follow from how the scenario attaches it to the network.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::cell::Cell;
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -85,6 +85,7 @@ impl Routing {
             rules: None,
             next_hop_objects: BTreeMap::new(),
             path_mtus: BTreeMap::new(),
+            path_mtu_ends: BTreeSet::new(),
             attaches_at: Instant::NEVER,
             last_index: ETHERNET_INDEX,
             settings_of_all: settings,
@@ -108,7 +109,7 @@ impl Routing {
         self.change_interface(ETHERNET_INDEX, |ethernet| ethernet.has_carrier = back <= now);
         self.remove_routes(|route| route.hop.interface == ETHERNET_INDEX && route.is_default());
         self.remove_addresses(|address| address.interface == ETHERNET_INDEX);
-        self.path_mtus.clear();
+        (self.path_mtus, self.path_mtu_ends) = Default::default();
         (self.attachment, self.attaches_at) = (attachment, back);
         self.expire(now);
     }

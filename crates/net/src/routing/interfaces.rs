@@ -65,6 +65,8 @@ pub struct Settings {
     pub makes_link_local: bool,
     /// `rp_filter`: 1 if the way back to a packet's source must be by this interface, and 2 if there only must be one.
     pub reverse_path_filter: u8,
+    /// `accept_local`.
+    pub accepts_local: bool,
     /// Whether a secondary address takes the place of its primary one when that goes.
     pub promotes_secondaries: bool,
 }
@@ -75,6 +77,7 @@ impl Settings {
         has_ipv6: true,
         makes_link_local: true,
         reverse_path_filter: 0,
+        accepts_local: false,
         promotes_secondaries: false,
     };
 }

@@ -110,7 +110,7 @@ impl Routing {
 
     /// Whether `rp_filter` drops a packet that has come by the interface `arrival`: Linux's `fib_validate_source`.
     #[inline]
-    pub(crate) fn filters(&self, source: IpAddr, arrival: u32) -> bool {
+    pub(crate) fn filters(&self, source: IpAddr, destination: IpAddr, arrival: u32) -> bool {
         if !self.filters_sources
             || source.is_ipv6()
             || source.is_unspecified()
@@ -118,12 +118,25 @@ impl Routing {
         {
             return false;
         }
-        match (self.in_force(arrival, |it| it.reverse_path_filter), self.route(&Query::to(source)))
-        {
+        let answer = Query {
+            source: Some(destination).filter(|&to| !self.is_group(to)),
+            ..Query::to(source)
+        };
+        match (self.in_force(arrival, |it| it.reverse_path_filter), self.route(&answer)) {
             (0, _) => false,
             (1, Ok((back, _))) => !back.uses(arrival),
             (_, back) => back.is_err(),
         }
+    }
+
+    /// Whether IPv4's tables are other than plain, so that a packet's way may depend on its source.
+    pub(crate) fn may_route_by_source(&self) -> bool {
+        self.exceptions.is_none()
+    }
+
+    /// `accept_local`: whether a packet from one of the host's own IPv4 addresses may come by the interface `arrival`.
+    pub(crate) fn accepts_own_source(&self, arrival: u32) -> bool {
+        self.in_force(arrival, |settings| settings.accepts_local)
     }
 
     pub fn is_resolver(&self, address: IpAddr) -> bool {

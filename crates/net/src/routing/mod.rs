@@ -12,7 +12,7 @@ mod prefix;
 mod routes;
 mod rules;
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::cell::Cell;
 use core::net::IpAddr;
@@ -60,6 +60,8 @@ pub enum Entry {
 pub struct Change {
     pub entry: Entry,
     pub is_gone: bool,
+    /// Nobody has asked for it, and the address is only deprecated.
+    pub is_deprecation: bool,
 }
 
 /// What a packet needs comes first, so that it touches few cache lines.
@@ -91,6 +93,8 @@ pub struct Routing {
     next_hop_objects: BTreeMap<u32, NextHopObject>,
     /// What routers have told us, and until when we believe it.
     path_mtus: BTreeMap<IpAddr, (u32, Instant)>,
+    /// The same, by that time.
+    path_mtu_ends: BTreeSet<(Instant, IpAddr)>,
     /// When `eth0` gets its link back, after a move.
     attaches_at: Instant,
     last_index: u32,
@@ -115,7 +119,7 @@ impl Routing {
     }
 
     fn note(&mut self, entry: Entry, is_gone: bool) {
-        self.changes.push(Change { entry, is_gone });
+        self.changes.push(Change { entry, is_gone, is_deprecation: false });
     }
 
     /// Renews all that is derived from the tables. Every change must be followed by it.
@@ -129,17 +133,31 @@ impl Routing {
         let mut filters =
             self.interfaces.iter().map(|it| self.in_force(it.index, |it| it.reverse_path_filter));
         self.filters_sources = filters.any(|mode| mode != 0);
-        let addresses = self.addresses.iter().map(|address| address.valid_until);
-        let ends = addresses.chain(self.path_mtus.values().map(|&(_, until)| until));
+        let addresses = self.addresses.iter().map(Address::next_expiry);
+        let ends = addresses.chain(self.path_mtu_ends.first().map(|&(until, _)| until));
         self.next_expiry = ends.fold(self.attaches_at, Instant::min);
     }
 
-    /// A router has said that packets for `destination` may have at most `mtu` bytes.
-    pub(crate) fn lower_path_mtu(&mut self, now: Instant, destination: IpAddr, mtu: u32) {
+    /// A router has said that packets for `destination` may have at most `mtu` bytes. Returns whether that is news.
+    pub(crate) fn lower_path_mtu(&mut self, now: Instant, destination: IpAddr, mtu: u32) -> bool {
         let mtu = mtu.max(if destination.is_ipv4() { MIN_V4_PATH_MTU } else { MIN_V6_MTU });
-        if self.way(Query::to(destination)).is_ok_and(|way| mtu < way.mtu) {
-            self.path_mtus.insert(destination, (mtu, now + PATH_MTU_LIFETIME));
+        let is_lower = self.way(Query::to(destination)).is_ok_and(|way| mtu < way.mtu);
+        if is_lower {
+            let until = now + PATH_MTU_LIFETIME;
+            if let Some((_, old)) = self.path_mtus.insert(destination, (mtu, until)) {
+                self.path_mtu_ends.remove(&(old, destination));
+            }
+            self.path_mtu_ends.insert((until, destination));
         }
+        is_lower
+    }
+
+    /// Forgets one path's MTU that has run out, if there is one, and returns its destination.
+    pub(crate) fn forget_path_mtu(&mut self, now: Instant) -> Option<IpAddr> {
+        self.path_mtu_ends.first().filter(|(until, _)| *until <= now)?;
+        let (_, destination) = self.path_mtu_ends.pop_first()?;
+        self.path_mtus.remove(&destination);
+        Some(destination)
     }
 
     /// The MTU that has been discovered for `destination`, and when it is forgotten.
@@ -153,9 +171,13 @@ impl Routing {
     }
 
     pub(crate) fn expire(&mut self, now: Instant) {
-        self.path_mtus.retain(|_, (_, until)| *until > now);
         while let Some(place) = self.addresses.iter().position(|old| old.valid_until <= now) {
             self.remove_address_at(place);
+        }
+        while let Some(old) = self.addresses.iter_mut().find(|old| old.next_expiry() <= now) {
+            old.flags |= Address::DEPRECATED;
+            let entry = Entry::Address(old.clone());
+            self.changes.push(Change { entry, is_gone: false, is_deprecation: true });
         }
         if self.attaches_at <= now {
             self.attaches_at = Instant::NEVER;

@@ -4,6 +4,7 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::net::IpAddr;
 
 use tidelock_protocol::Instant;
 
@@ -47,13 +48,21 @@ impl Stack {
         result
     }
 
-    pub(super) fn follow_routing(&mut self, now: Instant) {
+    fn follow_routing(&mut self, now: Instant) {
         self.routing.settle();
         self.has_device_news = true;
         let routing = &self.routing;
         self.tunnels.by_index.retain(|&index, _| routing.interface(index).is_some());
         let connections = self.sockets.iter().filter(|(_, socket)| socket.hashed);
         for id in Vec::from_iter(connections.map(|(id, _)| id)) {
+            self.reroute(now, id);
+        }
+    }
+
+    /// The MTU of the path to `peer` has changed, and nothing else.
+    pub(super) fn follow_path_mtu(&mut self, now: Instant, peer: IpAddr) {
+        self.routing.settle();
+        for id in self.connections_to(peer) {
             self.reroute(now, id);
         }
     }
@@ -122,18 +131,20 @@ impl Stack {
         self.tunnels.by_index.entry(index).or_default().counters.received.add(packet.len());
         let Some((header, packet)) = wire::verified(packet) else { return };
         let has_ipv6 = self.routing.interface(index).is_some_and(|tunnel| tunnel.can_have_ipv6());
-        if !self.is_martian(&header) && (has_ipv6 || header.source.is_ipv4()) {
+        if !self.is_martian(&header, index) && (has_ipv6 || header.source.is_ipv4()) {
             self.input(now, packet, Some(index));
             self.run_loopback(now);
         }
     }
 
     /// Whether no honest neighbour could have sent a packet with these addresses: RFC 1812, 5.3.7.
-    fn is_martian(&self, &IpHeader { source, destination, .. }: &IpHeader) -> bool {
+    fn is_martian(&self, &IpHeader { source, destination, .. }: &IpHeader, arrival: u32) -> bool {
+        let is_accepted =
+            || self.routing.is_own(source) && self.routing.accepts_own_source(arrival);
         source.is_loopback()
             || source.is_multicast()
             || destination.is_loopback()
             || destination.is_unspecified()
-            || source.is_ipv4() && self.routing.kind_of(source).is_some()
+            || source.is_ipv4() && self.routing.kind_of(source).is_some() && !is_accepted()
     }
 }

@@ -115,7 +115,12 @@ impl Stack {
         if self.routing.is_group(peer.ip()) {
             return Err(Error::NetworkUnreachable);
         }
-        let (way @ Way { source, .. }, remote) = self.ends(id, &Outgoing::default(), peer)?;
+        let (mut way @ Way { source, .. }, remote) = self.ends(id, &Outgoing::default(), peer)?;
+        if source.is_ipv4() && self.routing.may_route_by_source() {
+            // Linux's `ip_route_connect` looks again, now that there is a source.
+            (way, _) =
+                self.ends(id, &Outgoing { source: Some(source), ..Outgoing::default() }, remote)?;
+        }
         let (claim, port) = (socket.claim, socket.local.port());
         if claim.is_some() && !self.vacate(SocketAddr::new(source, port), remote) {
             return Err(Error::AddressNotAvailable);

@@ -139,9 +139,11 @@ impl Stack {
         };
         let (local, remote) = ends(u16_at(fields, 0), u16_at(fields, 2));
         let (now, (error, _)) = (complaint.packet.arrival, complaint.meaning);
-        if error == Error::MessageTooLong && self.routing.is_own(header.source) {
-            self.routing.lower_path_mtu(now, header.destination, complaint.mtu);
-            self.follow_routing(now);
+        if error == Error::MessageTooLong
+            && self.routing.is_own(header.source)
+            && self.routing.lower_path_mtu(now, header.destination, complaint.mtu)
+        {
+            self.follow_path_mtu(now, header.destination);
         }
         match header.protocol {
             wire::TCP if error == Error::MessageTooLong => None,

@@ -54,7 +54,9 @@ impl Stack {
         let Some((header, payload)) = IpHeader::parse(packet) else { return };
         self.arrival = from_outside.unwrap_or(self.arrival);
         self.counters.towards(header.destination).received.add(packet.len());
-        if from_outside.is_some_and(|arrival| self.routing.filters(header.source, arrival)) {
+        if from_outside
+            .is_some_and(|arrival| self.routing.filters(header.source, header.destination, arrival))
+        {
             return;
         }
         match self.routing.kind_of(header.destination) {
@@ -77,6 +79,10 @@ impl Stack {
     /// Counts a multicast or broadcast, and returns whether it is for this host.
     fn admit_for_group(&mut self, header: &IpHeader, bytes: usize, by: Option<u32>) -> bool {
         let group = header.destination;
+        let interface = by.and_then(|index| self.routing.interface(index));
+        if group.is_ipv6() && interface.is_some_and(|interface| !interface.can_have_ipv6()) {
+            return false;
+        }
         self.counters.ethernet.multicasts +=
             u64::from(group.is_multicast() && by == Some(ETHERNET_INDEX));
         match group.is_multicast() {

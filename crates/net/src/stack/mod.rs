@@ -249,6 +249,12 @@ impl Stack {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        while self.routing.next_expiry() <= now
+            && let Some(peer) = self.routing.forget_path_mtu(now)
+        {
+            self.follow_path_mtu(now, peer);
+            self.run_loopback(now);
+        }
         if self.routing.next_expiry() <= now {
             self.reconfigure(now, |routing| routing.expire(now));
         }

@@ -1,6 +1,7 @@
 //! Who has which port, and the look-ups that lead a packet to its socket.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 use core::cell::Cell;
 use core::net::{IpAddr, SocketAddr};
 use core::ops::RangeInclusive;
@@ -28,6 +29,8 @@ pub enum Claim {
     Shared,
 }
 
+const MAX_SPARE_PORTS: usize = 1024;
+
 #[derive(Default)]
 pub struct Tables {
     claims: BTreeSet<(Protocol, u16, Claim, SocketId)>,
@@ -37,11 +40,23 @@ pub struct Tables {
     connections: HashTable<(u64, SocketId)>,
     /// The entry that was last found there, which may have gone since. A client needs no other.
     last_found: Cell<Option<(u64, SocketId)>>,
+    /// The same by their peers' addresses. Only a host that has discovered a path's MTU has this.
+    by_peer: Option<BTreeSet<(IpAddr, SocketId)>>,
+    /// For each source and peer between which `connect` has lately found no port, the only ports that may be free by now.
+    spare_ports: BTreeMap<(IpAddr, SocketAddr), BTreeSet<u16>>,
 }
 
 impl Tables {
     pub fn prefetch_claims(&self) {
         self.claims.first().into_iter().for_each(|first| prefetch::lines(first, 1));
+    }
+
+    /// `port` may have become free for the ends that are `meant`. Once many have, a plain search is quick again.
+    fn spare(&mut self, port: u16, is_meant: impl Fn((IpAddr, SocketAddr)) -> bool) {
+        self.spare_ports.retain(|&ends, ports| {
+            ports.extend((is_meant(ends) && EPHEMERAL.contains(&port)).then_some(port));
+            ports.len() < MAX_SPARE_PORTS
+        });
     }
 
     fn holders(
@@ -111,7 +126,7 @@ impl Stack {
     pub(super) fn claim_port(&mut self, id: SocketId, claim: Claim) -> Result<(), Error> {
         let Socket { protocol, local, .. } = self.sockets[id];
         if local.port() == 0 {
-            let mut ports = self.ephemeral_ports();
+            let mut ports = ports_from(self.draw_port());
             let is_free = |&port: &u16| {
                 let mut others = self.tables.holders(protocol, port, Claim::Shared);
                 // A ping's identifier is the whole host's.
@@ -139,21 +154,38 @@ impl Stack {
         remote: SocketAddr,
         exit: Exit,
     ) -> Result<u16, Error> {
-        for port in self.ephemeral_ports() {
-            let local = SocketAddr::new(source, port);
-            let is_bound = self.tables.holders(Protocol::Tcp, port, Claim::Bound).next().is_some();
-            // No old segment can be under way on loopback: Linux's default `tcp_tw_reuse`.
-            let may_reuse = exit == Exit::Loopback;
-            let is_old = |old| self.sockets[old].connection().is_some_and(Connection::is_over);
-            if !is_bound
-                && local != remote
-                && self.find_connection(local, remote).is_none_or(|old| may_reuse && is_old(old))
-                && self.vacate(local, remote)
-            {
-                return Ok(port);
-            }
-        }
-        Err(Error::AddressNotAvailable)
+        // No old segment can be under way on loopback: Linux's default `tcp_tw_reuse`.
+        let (first, may_reuse) = (self.draw_port(), exit == Exit::Loopback);
+        let take = |stack: &mut Self, port| {
+            stack.take_port(SocketAddr::new(source, port), remote, may_reuse)
+        };
+        let known = self.tables.spare_ports.remove(&(source, remote)).filter(|_| !may_reuse);
+        let Some(mut spare) = known else {
+            let found = ports_from(first).find(|&port| take(self, port));
+            self.tables
+                .spare_ports
+                .extend(found.is_none().then_some(((source, remote), BTreeSet::new())));
+            return found.ok_or(Error::AddressNotAvailable);
+        };
+        let next = || {
+            spare
+                .range(first..)
+                .next()
+                .or(spare.first())
+                .copied()
+                .and_then(|port| spare.take(&port))
+        };
+        let found = core::iter::from_fn(next).find(|&port| take(self, port));
+        self.tables.spare_ports.insert((source, remote), spare);
+        found.ok_or(Error::AddressNotAvailable)
+    }
+
+    fn take_port(&mut self, local: SocketAddr, remote: SocketAddr, may_reuse: bool) -> bool {
+        let is_old = |old| self.sockets[old].connection().is_some_and(Connection::is_over);
+        self.tables.holders(Protocol::Tcp, local.port(), Claim::Bound).next().is_none()
+            && local != remote
+            && self.find_connection(local, remote).is_none_or(|old| may_reuse && is_old(old))
+            && self.vacate(local, remote)
     }
 
     /// Whether a new connection may have these ends. One in TIME_WAIT makes room, since timestamps
@@ -167,9 +199,8 @@ impl Stack {
         may_go
     }
 
-    fn ephemeral_ports(&mut self) -> impl Iterator<Item = u16> + use<> {
-        let start = EPHEMERAL.start() + self.random.below(EPHEMERAL.len() as u64) as u16;
-        (start..=*EPHEMERAL.end()).chain(*EPHEMERAL.start()..start)
+    fn draw_port(&mut self) -> u16 {
+        EPHEMERAL.start() + self.random.below(EPHEMERAL.len() as u64) as u16
     }
 
     pub(super) fn set_claim(&mut self, id: SocketId, claim: Option<Claim>) {
@@ -177,6 +208,9 @@ impl Stack {
         let entry = |claim| (socket.protocol, socket.local.port(), claim, id);
         if let Some(old) = socket.claim {
             self.tables.claims.remove(&entry(old));
+            if old != Claim::Shared && socket.protocol == Protocol::Tcp {
+                self.tables.spare(socket.local.port(), |_| true);
+            }
         }
         self.tables.claims.extend(claim.map(entry));
         if claim == Some(Claim::Receiving) && socket.claim != claim {
@@ -202,6 +236,9 @@ impl Stack {
         (socket.hashed, socket.remote) = (true, Some(remote));
         let hash = hash(socket.local, remote);
         self.tables.connections.insert_unique(hash, (hash, id), |entry| entry.0);
+        if let Some(by_peer) = &mut self.tables.by_peer {
+            by_peer.insert((remote.ip(), id));
+        }
     }
 
     /// No packet or timer reaches it afterwards.
@@ -214,8 +251,20 @@ impl Stack {
                 .find_entry(hash(socket.local, remote), |entry| entry.1 == id)
         {
             entry.remove();
+            self.tables.spare(socket.local.port(), |ends| ends == (socket.local.ip(), remote));
+            if let Some(by_peer) = &mut self.tables.by_peer {
+                by_peer.remove(&(remote.ip(), id));
+            }
         }
         self.set_deadline(id, Instant::NEVER);
+    }
+
+    pub(super) fn connections_to(&mut self, peer: IpAddr) -> Vec<SocketId> {
+        let by_peer = self.tables.by_peer.get_or_insert_with(|| {
+            let connections = self.sockets.iter().filter(|(_, socket)| socket.hashed);
+            connections.filter_map(|(id, socket)| Some((socket.remote?.ip(), id))).collect()
+        });
+        by_peer.range((peer, SocketId(0))..=(peer, SocketId(u32::MAX))).map(|&(_, id)| id).collect()
     }
 
     /// Ends a connection's hold on its addresses, and on its socket unless someone owns that.
@@ -348,4 +397,9 @@ fn hash(local: SocketAddr, remote: SocketAddr) -> u64 {
     let key = u64::from(address) << 32 | u64::from(local.port()) << 16 | u64::from(remote.port());
     let product = u128::from(key) * 0x9e37_79b9_7f4a_7c15;
     product as u64 ^ (product >> 64) as u64
+}
+
+/// All ephemeral ports, in turn.
+fn ports_from(first: u16) -> impl Iterator<Item = u16> {
+    (first..=*EPHEMERAL.end()).chain(*EPHEMERAL.start()..first)
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use tidelock_net::{Error, Events, Family, Origin, Outgoing, Protocol, Room, SocketId, wire};
+use tidelock_protocol::world::network::NetworkPlan;
 use tidelock_protocol::world::{Chance, Conditions};
 use tidelock_protocol::{Instant, Span};
 
@@ -237,4 +238,18 @@ fn a_raw_packet_may_end_within_an_extension_header() {
         }
     }
     assert!(network.wires.sent > 2000);
+}
+
+#[test]
+fn a_host_without_ipv6_hears_none_of_its_multicasts() {
+    for lacks_ipv6 in [false, true] {
+        let plans = [false, lacks_ipv6]
+            .map(|lacks_ipv6| NetworkPlan { lacks_ipv6, ..NetworkPlan::default() });
+        let network = &mut Network::with_plans(1, &plans.map(|plan| (link(1, 100), plan)));
+        let [sender, receiver] =
+            [0, 1].map(|host| bound(network.stack(host), Protocol::Udp, address("[::]:7")));
+        network.stack(0).write_datagram(START, sender, b"", to(address("[ff02::1]:7"))).unwrap();
+        network.run_for(SECOND);
+        assert_eq!(network.stack(1).read_datagram(receiver).is_err(), lacks_ipv6);
+    }
 }

@@ -4,6 +4,7 @@ mod aims;
 mod backlogs;
 mod bbr;
 mod claims;
+mod crowds;
 mod datagrams;
 mod dns;
 mod hostile;

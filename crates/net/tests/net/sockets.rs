@@ -10,7 +10,7 @@ use crate::support::{Bytes, address, bound};
 
 const NOW: Instant = Instant::ZERO;
 
-fn stack() -> Stack {
+pub fn stack() -> Stack {
     Stack::new(
         [11, 0, 0, 1].into(),
         "fd00::b00:1".parse().unwrap(),

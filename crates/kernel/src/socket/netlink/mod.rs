@@ -10,7 +10,8 @@ use core::cell::{Cell, RefCell};
 use core::ops::Deref;
 
 use linux_raw_sys::net::{
-    AF_NETLINK, AF_UNSPEC, SCM_CREDENTIALS, SO_PASSCRED, SO_RCVBUF, SOL_NETLINK, SOL_SOCKET,
+    AF_NETLINK, AF_UNSPEC, SCM_CREDENTIALS, SO_PASSCRED, SO_RCVBUF, SO_SNDBUF, SOL_NETLINK,
+    SOL_SOCKET,
 };
 use linux_raw_sys::netlink::{
     NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK, NETLINK_NO_ENOBUFS, NETLINK_PKTINFO,
@@ -63,13 +64,22 @@ pub struct State {
     groups: Cell<Option<u64>>,
     /// Each with the number of the group that it was sent to, or zero.
     replies: RefCell<VecDeque<(u32, Vec<u8>)>>,
+    unread_bytes: Cell<usize>,
     /// An answer has been dropped because the socket was full, and nobody has been told yet.
     has_overrun: Cell<bool>,
 }
 
 pub fn open(channel: Channel, protocol: u32) -> Box<dyn Endpoint> {
-    let (port, groups, replies, has_overrun) = Default::default();
-    Box::new(Netlink(Rc::new(State { channel, protocol, port, groups, replies, has_overrun })))
+    let (port, groups, replies, unread_bytes, has_overrun) = Default::default();
+    Box::new(Netlink(Rc::new(State {
+        channel,
+        protocol,
+        port,
+        groups,
+        replies,
+        unread_bytes,
+        has_overrun,
+    })))
 }
 
 /// As `/proc/net/netlink` has it: the kernel's own sockets, and all that have a port.
@@ -80,7 +90,7 @@ pub fn listing(sockets: &Sockets) -> String {
             it.protocol,
             port,
             it.groups.get().unwrap_or(0) as u32,
-            it.unread_bytes(),
+            it.unread_bytes.get(),
             it.channel.number(),
         )
     });
@@ -97,10 +107,6 @@ pub fn listing(sockets: &Sockets) -> String {
 }
 
 impl State {
-    fn unread_bytes(&self) -> usize {
-        self.replies.borrow().iter().map(|(_, reply)| reply.len()).sum()
-    }
-
     /// Queues messages to `group` for the `socket` that this is the state of, unless it is full.
     fn deliver(
         &self,
@@ -116,16 +122,20 @@ impl State {
             messages.retain(|message| !message.is_empty());
         }
         let settings = socket.settings.borrow();
-        let asked = settings.get(SOL_SOCKET, SO_RCVBUF);
-        if self.unread_bytes()
-            < asked.map_or(DATAGRAM_BUFFER_BYTES as usize, |bytes| bytes as usize)
-        {
+        if self.unread_bytes.get() < buffer_bytes(socket, SO_RCVBUF) {
+            self.unread_bytes.update(|bytes| bytes + messages.iter().map(Vec::len).sum::<usize>());
             self.replies.borrow_mut().extend(messages.into_iter().map(|message| (group, message)));
         } else if !settings.is_on(SOL_NETLINK, NETLINK_NO_ENOBUFS) {
             self.has_overrun.set(true);
         }
         kernel.notify(self.channel, Events::READABLE);
     }
+}
+
+/// `name` is `SO_SNDBUF` or `SO_RCVBUF`.
+fn buffer_bytes(socket: &Socket, name: u32) -> usize {
+    let chosen = socket.settings.borrow().get(SOL_SOCKET, name);
+    chosen.map_or(DATAGRAM_BUFFER_BYTES as usize, |bytes| bytes as usize)
 }
 
 /// Tells the sockets that listen, and the hosts on the LAN, of changes to the tables. The `cause` is the request
@@ -143,6 +153,7 @@ pub(super) fn announce(kernel: &mut Kernel, changes: &[Change], cause: Option<(&
     for change in changes {
         if let Entry::Address(address) = &change.entry
             && address.interface == ETHERNET_INDEX
+            && !change.is_deprecation
         {
             kernel.on_ethernet_address(address.local, !change.is_gone);
         }
@@ -228,7 +239,7 @@ impl Endpoint for Netlink {
         if !message.destination.is_empty() {
             check_destination(message.destination)?;
         }
-        if message.buffer.remaining() > DATAGRAM_BUFFER_BYTES as usize {
+        if message.buffer.remaining() > buffer_bytes(socket, SO_SNDBUF) {
             return Err(Errno::EMSGSIZE.into());
         }
         let mut bytes = vec![0; message.buffer.remaining()];
@@ -274,6 +285,7 @@ impl Endpoint for Netlink {
             message.control.put(SOL_SOCKET, SCM_CREDENTIALS, &[0_u32; 3]);
         }
         if !message.is_peek() {
+            self.unread_bytes.update(|bytes| bytes - reply.len());
             replies.pop_front();
         }
         Ok(reported?)

@@ -192,11 +192,14 @@ fn max_pacing_rate(kernel: &Kernel, socket: &Socket) -> Result<u64> {
 
 /// Linux doubles what is asked for, to allow for its own bookkeeping.
 fn set_buffer(kernel: &mut Kernel, socket: &Socket, name: u32, asked_bytes: u32) {
-    let is_send = name == SO_SNDBUF;
-    let least = if is_send { MIN_SEND_BUFFER_BYTES } else { MIN_RECEIVE_BUFFER_BYTES };
-    let bytes = (asked_bytes * 2).max(least);
+    let least = if name == SO_SNDBUF { MIN_SEND_BUFFER_BYTES } else { MIN_RECEIVE_BUFFER_BYTES };
+    resize_buffer(kernel, socket, name, (asked_bytes * 2).max(least));
+}
+
+/// `name` is `SO_SNDBUF` or `SO_RCVBUF`.
+pub fn resize_buffer(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: u32) {
     socket.settings.borrow_mut().set(SOL_SOCKET, name, bytes as i32);
-    if is_send {
+    if name == SO_SNDBUF {
         configure(kernel, socket, |options| options.send_buffer_bytes = Some(bytes));
         unix::set_send_capacity(kernel, socket.channel, bytes);
     } else {

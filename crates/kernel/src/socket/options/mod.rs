@@ -20,7 +20,7 @@ use tidelock_protocol::table;
 use super::Socket;
 use crate::prelude::*;
 
-pub use general::administer;
+pub use general::{administer, resize_buffer};
 
 pub const UDP_CORK: u32 = 1;
 pub const UDP_SEGMENT: u32 = 103;

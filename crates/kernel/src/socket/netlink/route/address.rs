@@ -74,11 +74,12 @@ pub fn add(kernel: &mut Kernel, request: &Request) -> Result<()> {
     let label = label_in(request).filter(|&label| is_v4 && label != interface.name.as_bytes());
     let broadcast = number(IFA_BROADCAST)?.filter(|&bits| is_v4 && bits != 0);
     let derived = IFA_F_PERMANENT | IFA_F_DEPRECATED | IFA_F_TENTATIVE;
+    let deprecated = if preferred == 0 { IFA_F_DEPRECATED } else { 0 };
     let address = Address {
         peer: peer.unwrap_or(local),
         broadcast: broadcast.map(|bits| bits.to_ne_bytes().into()),
         scope: asked.scope,
-        flags: number(IFA_FLAGS)?.unwrap_or(asked.flags.into()) & !derived,
+        flags: number(IFA_FLAGS)?.unwrap_or(asked.flags.into()) & !derived | deprecated,
         label: label.map(|label| String::from_utf8_lossy(label).into()),
         metric: number(IFA_RT_PRIORITY)?.unwrap_or(0),
         preferred_until: end(preferred),
@@ -114,9 +115,7 @@ pub fn record(kernel: &Kernel, address: &Address) -> Record {
         _ => ((until.max(kernel.now) - kernel.now).as_millis().div_ceil(1000)) as u32,
     };
     let lifetimes = [left(address.preferred_until), left(address.valid_until), 0, 0];
-    let flags = address.flags
-        | if lifetimes[0] == 0 { IFA_F_DEPRECATED } else { 0 }
-        | if lifetimes[1] == FOR_EVER { IFA_F_PERMANENT } else { 0 };
+    let flags = address.flags | if lifetimes[1] == FOR_EVER { IFA_F_PERMANENT } else { 0 };
     let header =
         IfAddrMsg { family: family_of(local), prefix_bits, flags: flags as u8, scope, index };
     let interface = interfaces::with_index(kernel, index).filter(|_| local.is_ipv4());

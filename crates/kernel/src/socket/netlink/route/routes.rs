@@ -130,6 +130,10 @@ fn parse(request: &Request) -> Result<(RtMsg, Route)> {
     let asked: RtMsg = request.fixed()?;
     let is_v4 = is_v4(request, asked.family)?;
     allow_only::<RtMsg>(request, &known.map(|name| name as u16))?;
+    // IPv6's high and low preferences, which we lack. Linux takes any other for the medium one.
+    if !is_v4 && matches!(request.attribute::<RtMsg>(RTA_PREF as u16), Some([1 | 3, ..])) {
+        return Err(lacking(request));
+    }
     let kind = RouteKind::numbered(asked.kind.max(1)).filter(|_| asked.traffic_class == 0);
     let address = |name| address_of::<RtMsg>(request, name as u16, is_v4);
     let number = |name| request.number::<RtMsg>(name as u16);

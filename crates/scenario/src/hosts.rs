@@ -72,8 +72,14 @@ pub struct Hosts {
     named: HashMap<String, Range<u32>>,
     /// How the hosts' texts are read.
     pub syntax: Syntax,
+    pub edition: crate::Edition,
     /// The seed of the hosts' [draws](Self::draw).
     pub seed: u64,
+    /// What `{seed}` gives, and what `{pick:…}` draws from. After a fork they may be other than that.
+    pub shown_seed: u64,
+    pub seed_of_picks: u64,
+    /// Whether `{seed}` gives a mark, which is written out as `{seed}` again.
+    pub keeps_seed: bool,
     pub map: Map,
     /// Whether the scenario has a `prepare`, and the files of that once they are made.
     pub prepares: bool,
@@ -97,6 +103,10 @@ impl Hosts {
             named: HashMap::new(),
             syntax,
             seed: 0,
+            shown_seed: 0,
+            seed_of_picks: 0,
+            keeps_seed: false,
+            edition: crate::Edition::Current,
             map: Map::default(),
             prepares: !document.prepare.is_empty(),
             prepared: None,

@@ -143,7 +143,7 @@ fn failures_overlap_flap_fill_an_outage_end_unevenly_and_stay_only_if_they_may()
 }
 
 #[test]
-fn a_host_of_a_large_group_gets_no_more_faults_than_one_of_a_small_group() {
+fn the_faults_of_a_rule_do_not_grow_with_the_group() {
     let most_in_a_rule = |count: usize| {
         let text = format!(
             "general: {{ stop_time: 20s }}
@@ -158,6 +158,8 @@ chaos: {{ may_fail: h, also: [wipes] }}"
         };
         (0..16).map(of_seed).max().unwrap()
     };
-    let (small, large) = (most_in_a_rule(50), most_in_a_rule(600));
-    assert!(small > 4 && large <= 2 * small, "{small} and {large}");
+    // A set has up to about sixteen runs of ids, and a hold takes two faults for each.
+    for most in [100, 1000].map(most_in_a_rule) {
+        assert!((5..=40).contains(&most), "{most}");
+    }
 }

@@ -307,3 +307,41 @@ fn what_comes_before_a_chosen_fork_is_named() {
     let ready = said(&waiting, "hunt --runs 1 --fork-at ready");
     assert!(ready.contains("in all seeds: server/sh.") && !ready.contains("same chaos"), "{ready}");
 }
+
+#[test]
+fn a_workload_that_waits_for_the_fork_has_each_seeds_own_seed_and_all_share_one_snapshot() {
+    let scenario = SCENARIO
+        .replace("start_time: 1s..5s", "after: server")
+        .replace("/scenario/client.sh", "'/scenario/client.sh {seed}'");
+    let bench = slow_bench(&scenario);
+    bench.write("client.sh", "echo seed $1; exec sleep 99");
+    let sweep =
+        "sweep s.yaml --store store --jobs 2 --fork-at ready --seeds 1..4 --rerun-percent 100";
+    let said = bench.tidelock(sweep).expect(0).says("4 run twice").stderr;
+    assert!(!said.contains("{seed}"), "{said}");
+    let saved = bench.files(&format!("{}/tidelock/snapshots", Bench::CACHE));
+    assert_eq!(saved.iter().filter(|file| bytes(file) > 0).count(), 1);
+    bench.tidelock("fetch store --seed 3 --out fetched").expect(0);
+    assert_eq!(bench.output("fetched", "client1", "stdout"), "seed 3\n");
+    bench.tidelock("replay fetched").expect(0);
+
+    let ready = said.split_once("`--fork-at ").unwrap().1.split_once('`').unwrap().0;
+    bench.tidelock(&format!("run s.yaml --seed 3 --fork-at {ready} --out timed")).expect(0);
+    assert_eq!(bench.digest("timed"), bench.digest("fetched"));
+    let written = bench.tidelock("trace scenario fetched").expect(0).stdout;
+    bench.run(&written, "written", "").expect(0);
+    assert_eq!(bench.output("written", "client1", "stdout"), "seed 3\n");
+    bench
+        .tidelock("sweep s.yaml --store late --fork-at 5s --seeds 1")
+        .expect(0)
+        .says("all seeds: `{seed}`");
+}
+
+#[test]
+fn no_fork_is_advised_that_would_freeze_the_seed() {
+    let waiting = SCENARIO.replace("start_time: 1s..5s", "after: server");
+    assert_eq!(
+        advice(&waiting.replace("/scenario/server.sh", "'/scenario/server.sh {seed}'")),
+        None
+    );
+}

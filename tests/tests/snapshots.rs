@@ -510,3 +510,23 @@ fn a_snapshot_serves_whatever_faults_follow_it_and_never_another_past() {
     }
     assert!(restored_runs >= 12, "only {restored_runs} runs were restored");
 }
+
+#[test]
+fn a_later_change_of_a_slowed_link_is_part_of_the_past_when_faults_wait_for_readiness() {
+    let scenario = |change_at: &str| {
+        format!(
+            "general: {{ stop_time: 20s, faults_after: b }}
+hosts:
+  a: {{ processes: [{{ path: bash, args: [-c, 'sleep 1; for i in {{1..60}}; do printf %1000s >/dev/udp/b/9; done'] }}] }}
+  b: {{ processes: [{{ path: sh, args: [-c, 'echo up; exec sleep 99'], ready: {{ prints: up }}, expected_final_state: running }}] }}
+faults:
+  - {{ do: link, hosts: b, at: 0s, bandwidth: 100kbit }}
+  - {{ do: link, hosts: b, at: {change_at}, bandwidth: 20kbit }}"
+        )
+    };
+    let bench = Bench::default();
+    bench.run(&scenario("15s"), "first", "--snapshot 2s").expect(0);
+    bench.run(&scenario("4s"), "second", "--snapshot 2s").expect(0);
+    bench.run(&scenario("4s"), "plain", "").expect(0);
+    assert_eq!(bench.digest("second"), bench.digest("plain"));
+}

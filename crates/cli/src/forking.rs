@@ -51,9 +51,15 @@ impl Forking {
     fn forked(&self, scenario: Scenario, options: Options) -> Result<(Scenario, Option<Start>)> {
         let (at, start) = match self.fork_at {
             None => return Ok((scenario, None)),
+            Some(ForkTime::At(at)) if scenario.could_start_spare_draws(at) => {
+                match run_until_ready(&scenario, options)? {
+                    Readiness::At(ready, start) if at <= ready => (at, Some(start)),
+                    _ => (at, None),
+                }
+            }
             Some(ForkTime::At(at)) => (at, None),
             Some(ForkTime::Ready) => {
-                let (at, start) = run_until_ready(&scenario, options)?;
+                let (at, start) = require_ready(&scenario, run_until_ready(&scenario, options)?)?;
                 (at, Some(start))
             }
         };
@@ -62,24 +68,27 @@ impl Forking {
             let help = format_args!("fork before the stop time, which is {}", scenario.stop_time());
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        let course = forking_at(&scenario, at);
+        let course = with_fork(&scenario, scenario.fork_at(at, start.as_ref()));
         Ok((scenario.on_course(course)?, start))
     }
 }
 
-fn forking_at(scenario: &Scenario, at: Instant) -> Course {
-    Course { fork: Some(Fork::new(at, scenario.seed())), ..scenario.course().clone() }
+fn with_fork(scenario: &Scenario, fork: Fork) -> Course {
+    Course { fork: Some(fork), ..scenario.course().clone() }
 }
 
-fn run_until_ready(scenario: &Scenario, options: Options) -> Result<(Instant, Start)> {
+fn run_until_ready(scenario: &Scenario, options: Options) -> Result<Readiness> {
     // A scenario that is parsed again runs no checkers.
     let start = Scenario::parse(scenario.text(), &scenario.absolute_path(), scenario.side_files())?;
-    let start = start.on_course(forking_at(scenario, scenario.stop_time()))?;
+    let start =
+        start.on_course(with_fork(scenario, Fork::new(scenario.stop_time(), scenario.seed())))?;
     let attempt = Attempt::new(&start, start.seed(), source_of(scenario)?)?;
     let scratch = temporary_folder(&std::env::temp_dir(), ".tidelock-")?;
     let out = scratch.path().join("start");
-    let found =
-        attempt::watched(start.stop_time(), |watch| attempt.find_readiness(&out, options, watch))?;
+    attempt::watched(start.stop_time(), |watch| attempt.find_readiness(&out, options, watch))
+}
+
+fn require_ready(scenario: &Scenario, found: Readiness) -> Result<(Instant, Start)> {
     let (problem, help) = match found {
         Readiness::At(at, start) => {
             advise(format_args!(
@@ -90,7 +99,7 @@ fn run_until_ready(scenario: &Scenario, options: Options) -> Result<(Instant, St
         Readiness::Never(host) => (
             format!(
                 "a process of {host} is never ready with the scenario's seed, {}",
-                start.seed()
+                scenario.seed()
             ),
             "`tidelock run` shows why",
         ),

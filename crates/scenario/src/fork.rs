@@ -2,6 +2,7 @@
 //! seed has drawn for later is drawn again from the run's own, given that it has not happened yet.
 
 use std::fmt;
+use std::ops::Not;
 use std::str::FromStr;
 
 use schemars::JsonSchema;
@@ -23,6 +24,15 @@ pub struct Fork {
     pub(crate) at: Time,
     /// The seed whose run that is.
     pub(crate) seed: u64,
+    /// `{seed}` is each run's own. The processes that have it start no sooner than the fork.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) own_seed: bool,
+    /// The same for `{pick:…}`.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) own_picks: bool,
+    /// From the fork on, each run draws the hosts that chaos may wipe or damage.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) own_victims: bool,
 }
 
 /// What `--fork-at` takes.
@@ -34,7 +44,13 @@ pub enum ForkTime {
 
 impl Fork {
     pub fn new(at: Instant, seed: u64) -> Self {
-        Self { at: Time(at.as_nanos()), seed }
+        Self {
+            at: Time(at.as_nanos()),
+            seed,
+            own_seed: false,
+            own_picks: false,
+            own_victims: false,
+        }
     }
 
     pub fn at(self) -> Instant {
@@ -53,11 +69,6 @@ impl Scenario {
     /// That of the course, or else the scenario's own.
     pub fn fork(&self) -> Option<Fork> {
         self.document.general.fork
-    }
-
-    /// Returns the seed with which the run of `seed` begins.
-    pub(crate) fn first_seed(&self, seed: u64) -> u64 {
-        self.fork().map_or(seed, |fork| fork.seed)
     }
 
     /// When chaos or the last of the processes may begin, whichever is later.
@@ -124,10 +135,18 @@ impl Scenario {
     }
 }
 
-/// `TIME:SEED`, as a manifest has it.
+/// `TIME:SEED`, as a manifest has it, and then `+seed`, `+picks` and `+victims` for what is each run's own.
 impl fmt::Display for Fork {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Branch { at: self.at(), seed: Some(self.seed) }.fmt(f)
+        Branch { at: self.at(), seed: Some(self.seed) }.fmt(f)?;
+        for (word, is_own) in
+            [("seed", self.own_seed), ("picks", self.own_picks), ("victims", self.own_victims)]
+        {
+            if is_own {
+                write!(f, "+{word}")?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -135,8 +154,18 @@ impl FromStr for Fork {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let Branch { at, seed } = text.parse()?;
-        Ok(Self::new(at, seed.ok_or("a fork needs a seed")?))
+        let mut words = text.split('+');
+        let Branch { at, seed } = words.next().unwrap_or_default().parse()?;
+        let mut fork = Self::new(at, seed.ok_or("a fork needs a seed")?);
+        for word in words {
+            match word {
+                "seed" => fork.own_seed = true,
+                "picks" => fork.own_picks = true,
+                "victims" => fork.own_victims = true,
+                _ => return Err(format!("a fork has no `{word}`")),
+            }
+        }
+        Ok(fork)
     }
 }
 

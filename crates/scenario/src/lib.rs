@@ -19,6 +19,7 @@ mod error;
 mod faults;
 mod files;
 mod fork;
+mod frozen;
 mod homes;
 mod hosts;
 mod lifecycle;
@@ -246,6 +247,7 @@ impl Scenario {
             document.add_routers();
             let map = Map::read(&document, &mut read_and_keep)?;
             let mut hosts = Hosts::draw(&document, map, seed.unwrap_or(document.general.seed))?;
+            hosts.edition = edition;
             let filled = parameters::filled(&text);
             let network = Network::read(&document, &mut hosts, &filled, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;

@@ -98,7 +98,8 @@ impl Scenario {
         let drawn = self.for_seed(seed)?;
         let commands = drawn.as_ref().unwrap_or(self).commands_of_preparation();
         let commands = commands.map_err(|mistake| mistake.in_file(&self.path, &self.text))?;
-        let text = self.text_of_preparation(&commands, self.first_seed(seed));
+        let text =
+            self.text_of_preparation(&commands, self.seed_of(crate::frozen::Draw::Prepared, seed));
         let scenario = Self::parse(&text, &self.absolute_path(), &BTreeMap::new())?;
         Ok(Some(Preparation { of: self, scenario, commands }))
     }

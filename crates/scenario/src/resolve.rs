@@ -22,6 +22,7 @@ use crate::document::{
 use crate::error::Result;
 use crate::faults::{self, HostEvents, ListedFault, Timelines};
 use crate::files::{self, View};
+use crate::frozen::Draw;
 use crate::hosts::HostInstance;
 use crate::lifecycle::{orders, versions};
 use crate::places::{SEARCH_PATH, image_in_lower_layer};
@@ -217,7 +218,7 @@ impl<'a> Resolver<'a> {
     fn new(scenario: &'a Scenario, seed: u64, look: &'a mut dyn FnMut(&str) -> Found) -> Self {
         Self {
             scenario,
-            seed: scenario.first_seed(seed),
+            seed: scenario.seed_of(Draw::Machines, seed),
             own_seed: seed,
             look,
             programs: HashMap::new(),
@@ -481,6 +482,8 @@ impl<'a> Resolver<'a> {
             .start_time
             .as_ref()
             .map_or(Instant::ZERO, |range| self.start_time(host, rank, range));
+        let fork = self.scenario.fork().filter(|fork| fork.holds_back(process));
+        let start = fork.map_or(start, |fork| start.max(fork.at()));
         let document = &self.scenario.document;
         let signal = process.shutdown_signal.unwrap_or(Signal::TERMINATE).0;
         Ok(ProcessPlan {

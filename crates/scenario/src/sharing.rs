@@ -8,12 +8,13 @@ use tidelock_protocol::{HostId, Instant, Span};
 use crate::Scenario;
 use crate::document::{Fault, FinalState, Process};
 use crate::faults::{self, file_name};
+use crate::frozen::Draw;
 
 /// A notice names no more processes than this.
 const MAX_NAMES: usize = 12;
 
 /// A process of the scenario: its host, and its place in that host's list.
-type Member = (HostId, u32);
+pub(crate) type Member = (HostId, u32);
 
 /// How a run began, as its records show.
 #[derive(Default)]
@@ -37,11 +38,7 @@ impl Scenario {
     /// Says what all seeds share by a fork `at` that time. Without the shared run's `start`, it goes by the scenario alone.
     pub fn shared_by_fork(&self, at: Instant, start: Option<&Start>) -> Vec<String> {
         let mut notices = Vec::new();
-        let may_have_struck =
-            start.is_none_or(|start| start.first_strike.is_some_and(|first| first < at));
-        let waits_for_fork = self.document.general.faults_after.is_some();
-        if self.has_chaos() && self.time_of_chaos().start < at && may_have_struck && !waits_for_fork
-        {
+        if self.may_have_chaos_before(at, start) {
             notices.push(format!("all seeds have the same chaos until the fork, at {at}"));
         }
         let numbered = (1..).zip(&self.document.faults);
@@ -74,12 +71,32 @@ impl Scenario {
                  A workload among them makes the same choices in every run, unless it starts after the fork"
             ));
         }
+        notices.extend(self.fork().and_then(|fork| self.notice_of_frozen(fork)));
         notices
+    }
+
+    pub(crate) fn may_have_chaos_before(&self, at: Instant, start: Option<&Start>) -> bool {
+        let may_have_struck =
+            start.is_none_or(|start| start.first_strike.is_some_and(|first| first < at));
+        let waits_for_fork = self.document.general.faults_after.is_some();
+        self.has_chaos() && self.time_of_chaos().start < at && may_have_struck && !waits_for_fork
     }
 
     /// Returns the latest fork that shares nothing but the servers' start, and the word that `--fork-at` takes for it.
     /// `start` is that of any seed, in which all awaited processes were `ready` at that time, if any are awaited.
     pub fn harmless_fork(
+        &self,
+        start: &Start,
+        ready: Option<Instant>,
+    ) -> Option<(Instant, String)> {
+        let (at, word) = self.fork_after_servers(start, ready)?;
+        let fork = self.fork_at(at, ready.filter(|&ready| at <= ready).and(Some(start)));
+        let is_tested =
+            |draw| matches!(draw, Draw::SeedPlaceholder | Draw::Fragile | Draw::Churners);
+        (!self.frozen_by(fork).any(is_tested)).then_some((at, word))
+    }
+
+    fn fork_after_servers(
         &self,
         start: &Start,
         ready: Option<Instant>,
@@ -141,7 +158,7 @@ impl Scenario {
         }
     }
 
-    fn members(&self) -> impl Iterator<Item = (Member, &Process)> {
+    pub(crate) fn members(&self) -> impl Iterator<Item = (Member, &Process)> {
         (0..).map(HostId).zip(&self.hosts.all).flat_map(|(id, host)| {
             let places = (0..).zip(&host.written(&self.document).processes);
             places.map(move |(place, process)| ((id, place), process))
@@ -166,6 +183,6 @@ fn is_like_server(process: &Process) -> bool {
     process.expected() == FinalState::Running && !process.may_order() && !reports_setup
 }
 
-fn earliest_start(process: &Process) -> Instant {
+pub(crate) fn earliest_start(process: &Process) -> Instant {
     process.start_time.as_ref().map_or(Instant::ZERO, |start| start.low.instant())
 }

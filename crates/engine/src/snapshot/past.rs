@@ -6,6 +6,7 @@
 //! lists that are cut short here must add what it learns to [`foreknowledge`].
 
 use tidelock_protocol::counted::Metering;
+use tidelock_protocol::lower::SCRATCH_DIRS;
 use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Rule};
 use tidelock_protocol::world::strike::{Site, Trigger, TriggeredFault};
 use tidelock_protocol::world::{HostPlan, World};
@@ -22,7 +23,10 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
         if !are_faults_unknown {
             let new = world.new_link(host).filter(|_| !is_before_fork);
             let links = new.map(|new| (Instant::ZERO, new.link)).into_iter();
-            let links = links.chain(world.timeline(host).map(|change| (change.since, change.link)));
+            // Until the run has decided when its faults begin, any of them may hold from its own time on.
+            let earliest = world.with_faults_from(world.fault_origin().unwrap_or(Instant::ZERO));
+            let links =
+                links.chain(earliest.timeline(host).map(|change| (change.since, change.link)));
             links_until =
                 links_until.max(tidelock_net::booked_until(plan.network.queue, links, at));
         }
@@ -42,7 +46,16 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
             Some(fork) if is_before_fork => {
                 fork.seed_after = 0;
                 // The supervisor wakes for the fork, and only then looks at what is due later.
-                plan.processes.iter_mut().for_each(|one| one.start = one.start.min(fork.at));
+                for process in plan.processes.iter_mut().filter(|process| process.start >= fork.at)
+                {
+                    process.start = fork.at;
+                    // Until it starts, its command only shows guests the entries of scratch folders that it names.
+                    let names_scratch = |text: &String| {
+                        SCRATCH_DIRS.iter().any(|folder| text.contains(&format!("{folder}/")))
+                    };
+                    process.arguments.retain(names_scratch);
+                    process.environment.retain(names_scratch);
+                }
             }
             _ => bytes.extend(world.seed().to_le_bytes()),
         }

@@ -51,7 +51,7 @@ pub(super) struct Pool {
     pub members: Vec<HostId>,
     pub at_most: u64,
     /// The members that may lose data. Nothing shows when a system has mended such a loss, so they
-    /// are the same for the whole run, through all its branches.
+    /// are the same for the whole run, through all its branches. A fork before any strike draws them anew.
     fragile: Vec<HostId>,
     /// The latest round, in which a new epoch may begin.
     round: Option<Round>,
@@ -126,14 +126,24 @@ pub(super) fn pools(bounds: &Bounds<'_>, seed: u64) -> Result<Vec<Pool>> {
         let size = members.len() as u64;
         let at_most = bounds.chaos.at_most.map_or((size - 1) / 2, |most| most.get().into());
         let at_most = at_most.clamp(1, size);
-        let fragile =
-            choose(&members, at_most, bounds.edition, &mut Random::new(seed, name, "fragile"));
-        Pool { name: name.into(), members, at_most, fragile, round: None }
+        let mut pool =
+            Pool { name: name.into(), members, at_most, fragile: Vec::new(), round: None };
+        pool.draw_fragile(bounds.edition, seed);
+        pool
     };
     Ok(groups.into_iter().map(pool).collect())
 }
 
 impl Pool {
+    pub(super) fn draw_fragile(&mut self, edition: Edition, seed: u64) {
+        self.fragile = choose(
+            &self.members,
+            self.at_most,
+            edition,
+            &mut Random::new(seed, &self.name, "fragile"),
+        );
+    }
+
     pub(super) fn may_have(&self, hosts: &[HostId], kind: Kind) -> bool {
         !kind.loses_data() || hosts.iter().all(|host| self.fragile.binary_search(host).is_ok())
     }

@@ -29,6 +29,7 @@ use crate::document::units::{Drawn, Time};
 use crate::document::{Branch, Chaos, Document, Execution, FaultKind, Preset};
 use crate::error::{Mistake, Result};
 use crate::faults::{kind_of, quiet_start};
+use crate::frozen::Draw;
 use crate::hosts::Hosts;
 use crate::network::Network;
 use crate::{Edition, Fork, Scenario};
@@ -205,6 +206,17 @@ pub fn roaming_hosts(scenario: &Scenario) -> Result<Vec<HostId>> {
     names.map_or(Ok(Vec::new()), |names| scenario.hosts.select(Some(names)))
 }
 
+/// Whether chaos may wipe or damage some hosts, and spares others that may fail.
+pub fn may_lose_data(scenario: &Scenario) -> bool {
+    let Some(chaos) = &scenario.document.chaos else { return false };
+    let bounds = Bounds::new(scenario, chaos);
+    let spares_some = |pools: Vec<failures::Pool>| {
+        pools.iter().any(|pool| pool.at_most < pool.members.len() as u64)
+    };
+    KINDS.iter().any(|traits| traits.kind.loses_data() && bounds.permits(traits.kind))
+        && failures::pools(&bounds, 0).is_ok_and(spares_some)
+}
+
 pub fn longest_delay(document: &Document) -> Span {
     let written = document.chaos.as_ref().and_then(|chaos| chaos.longest_delay);
     written.map_or(DEFAULT_LONGEST_DELAY, Time::span)
@@ -239,6 +251,7 @@ pub fn plans(scenario: &Scenario, seed: u64) -> Result<Vec<ChaosPlan>> {
     let bounds = Bounds::new(scenario, chaos);
     let fork = document.general.fork;
     let mut pools = failures::pools(&bounds, fork.map_or(seed, |fork| fork.seed))?;
+    let mut own_victims = fork.filter(|fork| fork.leaves_to_seeds(Draw::Fragile));
     let epochs = epochs(seed, fork, &chaos.branches, &bounds.between);
     let first = epochs.first().filter(|_| !chaos.without.contains(&FaultKind::Sync));
     let sync = first.map(|epoch| (epoch.time.start, bounds.between.end));
@@ -250,6 +263,9 @@ pub fn plans(scenario: &Scenario, seed: u64) -> Result<Vec<ChaosPlan>> {
         }
     }
     for epoch in epochs {
+        if own_victims.take_if(|fork| fork.at() <= epoch.time.start).is_some() {
+            pools.iter_mut().for_each(|pool| pool.draw_fragile(edition, seed));
+        }
         delays::draw(&bounds, &epoch, &mut rules);
         choices::draw(scenario, &bounds, &epoch, &mut rules);
         pools.iter_mut().for_each(|pool| pool.draw(&bounds, &epoch, &mut rules));

@@ -9,7 +9,10 @@ use super::arithmetic;
 const MAX_PLACEHOLDER_BYTES: usize = 4096;
 
 /// Until the files are made, these characters stand for the two ends of a `{file:PATH}`, so that it can be written out again.
-pub const UNREAD_FILE: [(char, &str); 2] = [('\u{fdec}', "{file:"), ('\u{fded}', "}")];
+pub const UNREAD_FILE: [(char, &str); 2] = [('\u{fdec}', "{file:"), (CLOSING, "}")];
+/// These stand for the braces of a placeholder that is to be written out again.
+pub const OPENING: char = '\u{fdeb}';
+pub const CLOSING: char = '\u{fded}';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Syntax {
@@ -116,7 +119,10 @@ fn escape_in(syntax: Syntax, text: &str) -> String {
     let unmark =
         |text: String, (word, mark): (&str, char)| text.replace(mark, &format!("{{{word}}}"));
     let text = CURRENT_ADDRESSES.into_iter().fold(done + rest, unmark);
-    UNREAD_FILE.into_iter().fold(text, |text, (mark, end)| text.replace(mark, end))
+    UNREAD_FILE
+        .into_iter()
+        .fold(text, |text, (mark, end)| text.replace(mark, end))
+        .replace(OPENING, "{")
 }
 
 /// Whether `text` may have a placeholder whose value depends on other hosts.

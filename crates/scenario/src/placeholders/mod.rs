@@ -13,7 +13,7 @@ use std::ops::Range;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{CURRENT_ADDRESSES, IPV6_PREFIX};
 
-use self::braces::{Candidate, UNREAD_FILE, next_candidate, word_length};
+use self::braces::{CLOSING, Candidate, OPENING, UNREAD_FILE, next_candidate, word_length};
 pub use self::braces::{Syntax, escape, may_refer_to_others, split_words};
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
@@ -55,11 +55,12 @@ pub struct Filler<'a> {
     /// Where the text was written, for mistakes.
     bytes: Range<usize>,
     depth: u32,
+    keeps_seed: bool,
 }
 
 impl<'a> Filler<'a> {
     pub fn new(hosts: &'a Hosts, host: &'a HostInstance, bytes: &Range<usize>) -> Self {
-        Self { hosts, host, bytes: bytes.clone(), depth: 0 }
+        Self { hosts, host, bytes: bytes.clone(), depth: 0, keeps_seed: hosts.keeps_seed }
     }
 
     /// For a text that is fixed before the run.
@@ -162,7 +163,10 @@ impl<'a> Filler<'a> {
                 }
             },
             ("file", Some(path)) if self.hosts.prepares => self.prepared(path)?,
-            ("seed", None) if rest.is_empty() => self.hosts.seed.to_string(),
+            ("seed", None) if rest.is_empty() && self.keeps_seed => {
+                format!("{OPENING}seed{CLOSING}")
+            }
+            ("seed", None) if rest.is_empty() => self.hosts.shown_seed.to_string(),
             ("version", None) if rest.is_empty() => {
                 self.host.draws.version.as_deref().unwrap_or(ORIGINAL).into()
             }
@@ -234,6 +238,13 @@ impl<'a> Filler<'a> {
         // `%{` begins no placeholder elsewhere, but here it is a remainder.
         let operands_filled = self.deeper(self.host)?.fill(&sum.replace("%{", "% {"))?;
         let count = self.hosts.named(self.host.group()).len();
+        if operands_filled.contains(OPENING) {
+            let index = self.host.index.unwrap_or(0).to_string();
+            let known =
+                operands_filled.replace("index", &index).replace("count", &count.to_string());
+            // Only a formula with `index` or `count` is taken for arithmetic.
+            return Ok(format!("{OPENING}index*0+({known}){}{CLOSING}", &formula[sum.len()..]));
+        }
         arithmetic::value_of(&operands_filled, width, self.host.index.unwrap_or(0), count).map_err(
             |reason| {
                 let help = format!("to keep it as it is, double the braces: `{{{{{formula}}}}}`");
@@ -277,14 +288,17 @@ impl<'a> Filler<'a> {
     /// Returns `count` other members of `group`, or all if there are fewer. They are the same wherever the host
     /// asks, and a higher count only adds to them.
     fn picks(&self, group: &str, count: &str) -> Result<Vec<&'a HostInstance>> {
-        let (members, count) = (self.members(group)?, self.deeper(self.host)?.fill(count)?);
+        let (members, count) = (
+            self.members(group)?,
+            Self { keeps_seed: false, ..self.deeper(self.host)? }.fill(count)?,
+        );
         let help = "write `{pick:GROUP:COUNT:SEPARATOR:TEXT}`";
         let count: usize =
             count.parse().map_err(|_| self.mistake(format!("`{count}` is no count"), help))?;
         let mut others =
             Vec::from_iter(members.iter().filter(|member| member.name != self.host.name));
         let purpose = format!("picks from {}", members.first().map_or("", HostInstance::group));
-        let random = &mut Random::new(self.hosts.seed, &self.host.name, &purpose);
+        let random = &mut Random::new(self.hosts.seed_of_picks, &self.host.name, &purpose);
         let count = count.min(others.len());
         Ok((0..count)
             .map(|_| others.swap_remove(random.below(others.len() as u64) as usize))

@@ -114,7 +114,8 @@ fn candidates(document: &Document, hosts: &Hosts, churn: &Located<Fault>) -> Res
 impl Scenario {
     /// Returns each entry of churn with the hosts that follow it. A host follows the first that takes it.
     pub(crate) fn churning_hosts(&self, seed: u64) -> Result<Vec<(&Located<Fault>, Vec<HostId>)>> {
-        let (document, hosts, seed) = (&self.document, &self.hosts, self.first_seed(seed));
+        let (document, hosts, seed) =
+            (&self.document, &self.hosts, self.seed_of(crate::frozen::Draw::Churners, seed));
         let (mut entries, mut is_taken) = (Vec::new(), vec![false; hosts.all.len()]);
         for churn in &document.churn {
             let mut chosen = candidates(document, hosts, churn)?;

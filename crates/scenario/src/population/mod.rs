@@ -15,12 +15,10 @@ use self::map::Map;
 pub use self::routers::OwnNat;
 use crate::document::{Document, parameters};
 use crate::error::{Mistake, Result};
+use crate::frozen::Draw;
 use crate::hosts::Hosts;
 use crate::lifecycle::versions::ORIGINAL;
 use crate::{Error, Scenario, files, reader_of};
-
-/// The placeholders whose values depend on the seed.
-const DRAWN_PLACEHOLDERS: [&str; 2] = ["{seed}", "{pick:"];
 
 /// What one host has drawn, apart from its link.
 #[derive(Clone, Default)]
@@ -40,26 +38,34 @@ pub struct HostDraws {
 impl Scenario {
     /// Returns the scenario with the hosts that `seed` draws, unless it has those already.
     pub(crate) fn for_seed(&self, seed: u64) -> Result<Option<Self>, Error> {
-        let seed = self.first_seed(seed);
-        if seed == self.hosts.seed || !self.has_drawn_hosts() {
-            return Ok(None);
-        }
-        self.built_for(seed).map(Some)
+        let hosts = &self.hosts;
+        let draws = [
+            (Draw::Population, hosts.seed),
+            (Draw::SeedPlaceholder, hosts.shown_seed),
+            (Draw::PickPlaceholder, hosts.seed_of_picks),
+        ];
+        let differs = draws
+            .into_iter()
+            .any(|(draw, made)| made != self.seed_of(draw, seed) && self.makes(draw));
+        differs.then(|| self.built_for(seed)).transpose()
     }
 
     pub(crate) fn built_for(&self, seed: u64) -> Result<Self, Error> {
-        let (seed, text, course) = (self.first_seed(seed), self.text.clone(), self.course.clone());
-        Self::build_for(
-            Some(seed),
+        let (text, course) = (self.text.clone(), self.course.clone());
+        let mut built = Self::build_for(
+            Some(self.seed_of(Draw::Population, seed)),
             self.edition,
             text,
             &self.path,
             course,
             reader_of(&self.side_files),
-        )
+        )?;
+        built.hosts.shown_seed = self.seed_of(Draw::SeedPlaceholder, seed);
+        built.hosts.seed_of_picks = self.seed_of(Draw::PickPlaceholder, seed);
+        Ok(built)
     }
 
-    fn has_drawn_hosts(&self) -> bool {
+    pub(crate) fn has_drawn_population(&self) -> bool {
         let mut entries = self.document.hosts.0.iter().map(|(_, host)| host);
         !self.hosts.map.places.is_empty()
             || self
@@ -71,7 +77,6 @@ impl Scenario {
                     host.network_node_id.as_ref().is_some_and(|nodes| nodes.only().is_none());
                 has_drawn_node || host.version.is_some() || host.own_nat.is_some()
             })
-            || self.any_text(|text| DRAWN_PLACEHOLDERS.iter().any(|start| text.contains(start)))
     }
 
     /// Whether `test` holds for the scenario's text, or for that of one of its hosts' files.
@@ -133,7 +138,7 @@ impl Hosts {
             hosts.all[id].draws.place =
                 node.and_then(|node| map.places.get(node as usize)).cloned();
         }
-        (hosts.seed, hosts.map) = (seed, map);
+        (hosts.seed, hosts.shown_seed, hosts.seed_of_picks, hosts.map) = (seed, seed, seed, map);
         Ok(hosts)
     }
 }

@@ -27,6 +27,7 @@ pub use self::strikes::Struck;
 pub use self::write::yaml as to_yaml;
 use crate::document::units::Time;
 use crate::document::{Branch, Chaos, Fault, FaultKind, Host, Located, Words};
+use crate::frozen::Draw;
 use crate::homes::own_home;
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, reference_of, split_reference};
@@ -165,7 +166,10 @@ impl<'a> Variant<'a> {
     /// The scenario file. It need not be valid: a process may be due to start after the end.
     pub fn text(&self) -> String {
         // A seed whose hosts can't be drawn fails in the same way when the text is run.
-        let for_seed = self.scenario.for_seed(self.seed).unwrap_or_default();
+        let for_seed = match self.scenario.makes(Draw::SeedPlaceholder) {
+            true => self.scenario.built_for(self.seed).ok().map(spell::keeping_seed),
+            false => self.scenario.for_seed(self.seed).unwrap_or_default(),
+        };
         let scenario = for_seed.as_ref().unwrap_or(self.scenario);
         let hosts = scenario.hosts.with_routers(&scenario.document, &self.hosts);
         Variant { scenario, hosts, ..self.clone() }.text_of_drawn_hosts()

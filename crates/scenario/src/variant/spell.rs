@@ -99,6 +99,22 @@ impl Variant<'_> {
     }
 }
 
+/// Has `{seed}` written as itself, so that a sweep of the variant gives each seed its own. A name in DNS can
+/// hold no mark, and all uses must agree, so one there fixes them all.
+pub(super) fn keeping_seed(mut scenario: Scenario) -> Scenario {
+    scenario.hosts.keeps_seed = true;
+    let Scenario { document, hosts, .. } = &scenario;
+    let mut records = document.dns.iter().flat_map(|section| &section.records);
+    let are_names_free = records.all(|record| !json!(record).to_string().contains("{seed}"))
+        && hosts.all.iter().all(|host| {
+            dns::hostname(document, hosts, host)
+                .is_ok_and(|name| json!(name).to_string().is_ascii())
+                && dns::aliases(document, hosts, host).is_ok_and(|names| names.concat().is_ascii())
+        });
+    scenario.hosts.keeps_seed = are_names_free;
+    scenario
+}
+
 fn escaped(variables: Environment, escape: impl Fn(&str) -> String) -> Value {
     variables.into_iter().map(|(name, value)| (name, escape(&value))).collect()
 }

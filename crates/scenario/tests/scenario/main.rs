@@ -4,6 +4,7 @@ mod chaos;
 mod churn;
 mod defaults;
 mod faults;
+mod forks;
 mod format;
 mod graphs;
 mod mistakes;

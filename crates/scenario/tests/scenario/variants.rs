@@ -192,3 +192,24 @@ fn jobs_make_no_other_test() {
     });
     assert!(with.is_same_test_as(&without));
 }
+
+#[test]
+fn a_variant_with_fewer_hosts_gives_every_seed_its_own_seed() {
+    let text = "general: { stop_time: 10s }
+hosts:
+  db:
+    count: 3
+    environment: { LUCK: '{seed}' }
+    files: { '/etc/{seed}': { text: '{index} of {seed}' } }
+    processes: [{ path: ./a, args: '{seed} {names:db} {index+{seed}*count:04} {each:db:,:{name}={seed}}' }]";
+    let scenario = parse(text).unwrap();
+    let mut variant = Variant::whole(&scenario, 4444).unwrap();
+    variant.hosts = vec![HostId(2)];
+    for seed in [4444, 5] {
+        let [whole, part] =
+            [text, &variant.text()].map(|text| plan(resolve(text, seed).world(), "db2"));
+        let commands = [&whole, &part]
+            .map(|plan| (&plan.processes[0].arguments, &plan.processes[0].environment));
+        assert_eq!((commands[0], &whole.files), (commands[1], &part.files));
+    }
+}

@@ -19,6 +19,7 @@ pub mod ourselves;
 mod python;
 pub mod samples;
 pub mod services;
+pub mod spinners;
 pub mod sweeps;
 
 use std::ffi::OsStr;

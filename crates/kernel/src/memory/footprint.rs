@@ -88,6 +88,11 @@ pub fn footprint_bytes(kernel: &Kernel, place: u32) -> u64 {
     bytes_in(private.values().flat_map(RangeSet::iter)) + shared.values().sum::<u64>()
 }
 
+/// Whether [`guard`] has anything to count.
+pub(super) fn has_uncounted_stores(kernel: &mut Kernel) -> bool {
+    kernel.spaces.memory_here().footprint().is_some_and(|own| own.uncounted_bytes.get() > 0)
+}
+
 /// Kills the caller, or stops the run, if its stores have taken its container past its limit.
 pub(super) fn guard(kernel: &mut Kernel) {
     let own = kernel.spaces.memory_here().footprint();

@@ -98,6 +98,12 @@ impl Kernel {
         result
     }
 
+    /// Whether a handler that has run outside [`Self::admitting_stores`] has left that something to do.
+    #[inline]
+    pub(crate) fn has_stores_to_follow_up(&mut self) -> bool {
+        self.user.has_admitter() && footprint::has_uncounted_stores(self)
+    }
+
     /// Dates the stores that have been admitted, and protects the pages that have become clean. It comes
     /// between a store and the next move of the clock, and between that and the next store.
     #[inline]

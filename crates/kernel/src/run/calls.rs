@@ -44,8 +44,9 @@ impl Kernel {
             }
             if let Some(clock_read) = clock_read.filter(|_| self.can_take_fast_path())
                 && let Ok(value) = (clock_read.run)(self, &call.arguments)
+                && !self.has_stores_to_follow_up()
             {
-                self.recorder.count_clock_reads(self.tid(), 1, started);
+                self.account_for_clock_read();
                 registers.rax = value;
                 if self.user.has_admitter() {
                     self.prepare_to_run();
@@ -65,6 +66,14 @@ impl Kernel {
             self.settle_network();
         }
         None
+    }
+
+    /// All that follows from a read of the clock, apart from the end of its thread's turn. A horizon may be the only
+    /// reason why a read misses the fast path, so both paths come here, and neither may do more.
+    #[inline]
+    fn account_for_clock_read(&mut self) {
+        self.recorder.count_clock_reads(self.tid(), 1, self.now);
+        self.scheduler.note_call();
     }
 
     /// The running thread's call has taken the fast path, and `registers` have its result.
@@ -205,14 +214,14 @@ impl Kernel {
         let (pid, tid) = (self.pid(), self.tid());
         let syscall = syscall::find(call.number);
         if syscall.is_some_and(is_clock_read) && matches!(result, Returned::Value(_)) {
-            self.recorder.count_clock_reads(tid, 1, self.now);
-        } else {
-            if call.has_blocked {
-                self.scheduler.recall_strings(&mut self.user);
-            }
-            let record = call.record((pid, tid), result, self.user.hash(), self.user.text());
-            self.recorder.record(self.now, &Record::Call(record));
+            self.account_for_clock_read();
+            return self.scheduler.return_from_call(result);
         }
+        if call.has_blocked {
+            self.scheduler.recall_strings(&mut self.user);
+        }
+        let record = call.record((pid, tid), result, self.user.hash(), self.user.text());
+        self.recorder.record(self.now, &Record::Call(record));
         let number = syscall.map(|syscall| syscall.number);
         match number {
             Some(number) => self.consider_remembering(call, number, result),

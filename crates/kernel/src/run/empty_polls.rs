@@ -2,6 +2,7 @@
 //!
 //! What such a call finds depends on its arguments, on the memory that it reads, and on the kernel's state. That state
 //! changes only by a timer, a packet, another trap or another kind of call, and each of those makes the kernel forget.
+//! A poll that has looked at an io_uring, whose state is in the program's hands, is not remembered.
 //! The call is priced, recorded and watched for idleness as any other, so nothing shows which way it took.
 
 use syscalls::Sysno;

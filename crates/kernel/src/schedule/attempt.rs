@@ -211,34 +211,42 @@ impl Scheduler {
         (result, hash): (Returned, u64),
         is_socket: impl FnOnce(FileId) -> bool,
     ) -> bool {
-        self.churn.note_headway();
+        self.note_call();
         let (tid, file) = (self.tid(), self.first_file());
         let Some(context) = self.get_mut(tid) else { return false };
         let mut is_fresh_work = false;
-        context.call = None;
-        match result {
-            Returned::Value(value) => {
-                context.registers.rax = value;
-                if let Some(syscall) = syscall.filter(|&it| pace::is_work(it, value)) {
-                    let fingerprint = call.subject() ^ value.rotate_left(40) ^ hash;
-                    match pace::is_allocation(syscall) {
-                        true => context.pace.note_allocation(fingerprint),
-                        false => {
-                            let is_traffic = || file.is_some_and(is_socket);
-                            is_fresh_work = context.pace.note_work(fingerprint, is_traffic);
-                        }
-                    }
-                }
+        if let Returned::Value(value) = result
+            && let Some(syscall) = syscall.filter(|&syscall| pace::is_work(syscall, value))
+        {
+            let fingerprint = call.subject() ^ value.rotate_left(40) ^ hash;
+            if pace::is_allocation(syscall) {
+                context.pace.note_allocation(fingerprint);
+            } else {
+                is_fresh_work = context.pace.note_work(fingerprint, || file.is_some_and(is_socket));
             }
-            Returned::Errno(errno) => context.registers.rax = u64::from(errno).wrapping_neg(),
-            Returned::Never => {}
         }
         let may_be_idle = context.may_be_idle();
+        context.end_call(result);
         self.fresh_work += u64::from(is_fresh_work);
         if self.running() == Some(tid) {
             self.count_against_turn();
         }
         may_be_idle
+    }
+
+    /// What the end of any call means to the other threads, whichever path it has taken.
+    #[inline]
+    pub fn note_call(&mut self) {
+        self.churn.note_headway();
+    }
+
+    /// The part of [`Self::end_call`] that applies to a read of the clock.
+    pub fn return_from_call(&mut self, result: Returned) {
+        let Some(context) = self.get_mut(self.tid()) else { return };
+        context.end_call(result);
+        if self.running() == Some(self.tid()) {
+            self.count_against_turn();
+        }
     }
 
     /// Drops the states that the present attempt has not left to its call.

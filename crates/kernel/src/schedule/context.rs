@@ -141,6 +141,16 @@ impl ThreadContext {
         (self.registers, self.call) = (*registers, Some(call));
     }
 
+    #[inline]
+    pub(super) fn end_call(&mut self, result: Returned) {
+        self.call = None;
+        match result {
+            Returned::Value(value) => self.registers.rax = value,
+            Returned::Errno(errno) => self.registers.rax = u64::from(errno).wrapping_neg(),
+            Returned::Never => {}
+        }
+    }
+
     /// It has entered the kernel with these registers, by no call of its own.
     pub fn interrupt(&mut self, registers: &Registers) {
         self.registers = *registers;

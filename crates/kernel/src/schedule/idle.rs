@@ -120,7 +120,7 @@ impl Scheduler {
     /// What [`Self::end_call`] does for a call that moves nothing, if the thread [runs alone](Self::is_running_alone).
     #[inline]
     pub fn end_lone_poll(&mut self, number: Sysno, result: Returned) -> bool {
-        self.churn.note_headway();
+        self.note_call();
         let context = self.current();
         context.counters.note_call(number, result);
         context.may_be_idle()

@@ -8,7 +8,7 @@ use crate::prelude::*;
 const BYTES_A_NANOSECOND: u64 = 1;
 const MAX_STATES: usize = 1 << 10;
 
-/// It lasts until its thread makes a call that is not in vain. The times are those of the thread's counted work.
+/// It lasts until its thread makes a call that is neither in vain nor a read of the clock. The times are those of the thread's counted work.
 #[derive(Default)]
 pub struct Recurrence {
     states: BTreeSet<u64>,

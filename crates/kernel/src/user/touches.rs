@@ -45,6 +45,11 @@ impl UserMemory {
         Some(self.touches.take()?.into_inner()).filter(|touches| touches.bytes <= MAX_BYTES)
     }
 
+    /// The present attempt depends on guests' memory that it has not read through here.
+    pub fn forbid_repeating(&mut self) {
+        self.touches = None;
+    }
+
     /// Whether nobody wants to see accesses, and none needs more than a copy.
     #[inline]
     pub fn may_repeat_touches(&self) -> bool {

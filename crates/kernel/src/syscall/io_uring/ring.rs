@@ -151,7 +151,9 @@ impl Object for Ring {
         Some(self.channel)
     }
 
-    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+    fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
+        // The program changes the queues' indices with no call.
+        kernel.user.forbid_repeating();
         let Self { queues, requests, .. } = self;
         let has_news = queues.completions() > 0
             || queues.has_overflowed()

@@ -114,6 +114,24 @@ fn a_linked_file_that_is_overwritten_and_backdated_stops_the_sweep() {
 }
 
 #[test]
+fn so_does_one_outside_the_scenarios_folder() {
+    let bench = hooked_bench("sh", "/scenario/app {seed}");
+    bench.write("app", "[ $1 -lt 4 ] || cat /opt/build/late");
+    let script = r#"mount -t tmpfs none /opt && mkdir /opt/build && echo new > /opt/next || exit
+        echo old > /opt/build/late && ln /opt/build/late /opt/build/link
+        "$0" sweep s.yaml --seeds 1..5 --jobs 1 --store store; echo "first: $?"
+        "$0" sweep s.yaml --seeds 1..5 --jobs 1 --store store"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    command.env("HOOK", "mkdir /opt/done || exit 0; cp -p /opt/next /opt/build/late");
+    for variable in ["XDG_CACHE_HOME", "XDG_STATE_HOME"] {
+        command.env(variable, bench.path(Bench::CACHE));
+    }
+    let ended = execute(command.current_dir(bench.path("")));
+    ended.expect(0).says("first: 2").says("which has changed since").says("5 passed");
+}
+
+#[test]
 fn a_file_that_is_too_large_to_hash_is_missed_neither_when_it_is_backdated_nor_when_it_is_deleted()
 {
     for command in ["cp -p $BENCH/new $file", "rm $file"] {

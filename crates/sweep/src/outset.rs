@@ -6,8 +6,8 @@
 //! | where the file is | it has changed if |
 //! |---|---|
 //! | among the first 4,096 files and 128 MiB of the scenario's folders | its bytes differ |
-//! | among their first 100,000 entries, or elsewhere on the machine | its times differ, unless a link from elsewhere explains that |
-//! | deeper in those folders | its times differ at all |
+//! | among their first 100,000 entries | its times differ, unless a link from elsewhere explains that |
+//! | deeper in those folders, or elsewhere on the machine | its times differ at all |
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, Metadata};
@@ -129,10 +129,10 @@ impl Outset {
         }
         let Some(file) = source.open(path).map(|file| file.into_inner()) else { return false };
         let Ok(now) = file.metadata() else { return true };
-        listed.is_some_and(|before| before.stamp.may_differ_from(&Stamp::of(&now)))
-            || self.is_new(ctime(&now))
-                && (self.unlisted_place(path.as_path()).is_some()
-                    || !self.is_only_linked(&file, &now))
+        // Only the count of links at the outset tells a new link from a backdated write.
+        let Some(before) = listed else { return self.is_new(ctime(&now)) };
+        before.stamp.may_differ_from(&Stamp::of(&now))
+            || self.is_new(ctime(&now)) && !self.is_only_linked(&file, &now)
     }
 
     /// Whether a link from elsewhere explains the new `ctime` of `file`. Package managers and backups make those,

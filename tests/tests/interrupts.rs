@@ -3,8 +3,9 @@
 
 use std::fs::{self, File};
 use std::process::{Child, Command};
+use std::time::Duration;
 
-use tidelock_tests::{Bench, alone, eventually, execute};
+use tidelock_tests::{Bench, alone, eventually, execute, execute_within};
 
 fn start(bench: &Bench, arguments: &str) -> Child {
     let log = File::create(bench.path("log")).unwrap();
@@ -136,4 +137,13 @@ fn while_nobody_takes_the_output() {
     let trace = start(&bench, "trace packets run --pcap pipe");
     wait_for_log(&bench, "] reading the run");
     interrupt(&bench, trace, &[]);
+}
+
+#[test]
+fn a_signal_that_also_ends_the_first_guest_ends_the_run() {
+    let bench = Bench::with_program("stillborn_shim");
+    bench.write("s.yaml", alone("sleep", "5"));
+    let mut command = bench.command("run s.yaml --out run --workers 1".split(' '));
+    command.env("TIDELOCK_SHIM", bench.path("stillborn_shim"));
+    execute_within(Duration::from_mins(2), &mut command).expect(4);
 }

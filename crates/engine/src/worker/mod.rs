@@ -102,6 +102,8 @@ impl<'a> Worker<'a> {
     pub fn run(&mut self) -> Result<(), Abort> {
         let state = self.state;
         self.mover.forker = state.shared.meet_forker(self.doorbell, state.cores.of(self.index));
+        // An abort ends that wait too, and rings only once.
+        state.check()?;
         if let Some(snapshots) = state.snapshots {
             snapshots.restore(state, self.index, &mut self.router)?;
         }

@@ -23,6 +23,21 @@ fn the_cache_and_the_receipts_are_hidden_below_the_scenarios_folder() {
     }
 }
 
+/// NFS and FUSE give such names to Tidelock's nameless files, and to any other that is removed while it is open.
+#[test]
+fn what_a_network_file_system_keeps_of_a_removed_file_changes_no_digest() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/ls", "-A /scenario"));
+    bench.write(".nfsrc", "");
+    bench.tidelock("run s.yaml --out plain").expect(0);
+    assert!(bench.output("plain", "host", "stdout").contains(".nfsrc"));
+    for name in [".nfs00000000001a2b3c00000007", ".fuse_hidden0000000d00000001", ".cifs1A2F"] {
+        bench.write(name, "");
+    }
+    bench.tidelock("run s.yaml --out again").expect(0);
+    assert_eq!(bench.digest("again"), bench.digest("plain"));
+}
+
 #[test]
 fn entries_that_the_user_may_not_open_change_no_digest() {
     let bench = Bench::default();

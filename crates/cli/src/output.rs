@@ -10,6 +10,7 @@ use std::sync::Once;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidelock_untrusted::drafts::nameless_file_in;
 use tidelock_untrusted::{Escaped, Escaping, NewFile, Readers, create_directories, parent_of};
 
 use crate::attendant;
@@ -90,7 +91,7 @@ pub fn require_vacant(out: &Path) -> Result<()> {
         return Err(tidelock_trace::Error::Exists(out.into()).into());
     }
     let folder = parent_of(out);
-    let tried = create_directories(folder).and_then(|()| tempfile::tempfile_in(folder));
+    let tried = create_directories(folder).and_then(|()| nameless_file_in(folder));
     tried.map(drop).map_err(|error| cannot_create(out, &error))
 }
 

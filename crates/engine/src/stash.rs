@@ -12,6 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use tidelock_untrusted::drafts::nameless_file_in;
+
 use crate::machine::{free_bytes, memory_bytes, spare_memory_bytes};
 use crate::{Error, Options, cannot};
 
@@ -60,7 +62,7 @@ fn is_memory_plentiful() -> bool {
 
 impl Stash {
     pub fn new(folder: &Path, options: Options) -> Result<Self, Error> {
-        let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
+        let file = nameless_file_in(folder).map_err(cannot("make a file for packets"))?;
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
         let share = memory_bytes().unwrap_or(0) / processors as u64 * options.workers as u64;
         // A disturbed run is a test, of both places.

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidelock_untrusted::drafts::nameless_file_in;
 use tidelock_untrusted::{NewFile, budget, invalid, parent_of};
 
 use crate::archive::Archive;
@@ -146,7 +147,7 @@ impl<W: Write> Writer<W> {
             return Ok(());
         }
         let bytes = file.limit();
-        let mut packer = zstd::Encoder::new(tempfile::tempfile_in(scratch)?, COMPRESSION_LEVEL)?;
+        let mut packer = zstd::Encoder::new(nameless_file_in(scratch)?, COMPRESSION_LEVEL)?;
         if Hash::of_copy(file, &mut packer)? != hash {
             return Err(invalid("an input has changed meanwhile"));
         }

@@ -21,6 +21,10 @@ use crate::{Error, Fact, Name, Result, is_oci_layout, lock};
 
 /// Guests see no name that starts like this, which covers a folder that has no [`MARKER`] yet.
 const HIDDEN_PREFIX: &[u8] = b".tidelock-";
+/// A file that is removed while it is open lives on under such a name on NFS, FUSE, SMB and AFS: a prefix, and at
+/// least so many hexadecimal digits.
+const REMOVED_FILES: [(&[u8], usize); 5] =
+    [(b".nfs", 16), (b".fuse_hidden", 16), (b".cifs", 4), (b".__smb", 4), (b".__afs", 4)];
 /// How the names of runs and stores end, by default or in the manual.
 const OUR_EXTENSIONS: [&str; 2] = ["run", "store"];
 const UNLABELLED: &str = "is Tidelock's own and hidden from guests, but users who may not open it \
@@ -291,7 +295,11 @@ fn is_private(real: &Path, metadata: &Metadata) -> bool {
 
 /// Whether guests are shown no entry of this name.
 pub fn is_hidden(name: &OsStr) -> bool {
-    name.as_bytes().starts_with(HIDDEN_PREFIX)
+    let is_of_removed_file = |&(prefix, least_digits): &(&[u8], usize)| {
+        let digits = name.as_bytes().strip_prefix(prefix).unwrap_or_default();
+        digits.len() >= least_digits && digits.iter().all(u8::is_ascii_hexdigit)
+    };
+    name.as_bytes().starts_with(HIDDEN_PREFIX) || REMOVED_FILES.iter().any(is_of_removed_file)
 }
 
 /// Returns the name of a folder in `real` that this user may not enter, and that has no label. Nothing shows

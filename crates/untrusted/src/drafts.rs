@@ -62,6 +62,11 @@ pub fn file_in(parent: &Path) -> io::Result<NamedTempFile> {
     locked(parent, |builder| builder.prefix(UNFINISHED).tempfile_in(parent))
 }
 
+/// Makes a file that has no name. Not every file system can do that at once, so it has a hidden one for a moment.
+pub fn nameless_file_in(parent: &Path) -> io::Result<File> {
+    NamedTempFile::with_prefix_in(UNFINISHED, parent).map(NamedTempFile::into_file)
+}
+
 /// As [`track`], for a draft in `parent` that others are to remove if this process is killed.
 pub(crate) fn locked<'a, T: AsRef<Path>>(
     parent: &Path,

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::parking::{Page, ParkedPage, Slot};
+use tidelock_untrusted::drafts::nameless_file_in;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// More than LZ4 makes of any page.
@@ -94,7 +95,7 @@ impl PageStore {
     /// The file has no name, and so ends with the run, however that ends.
     pub fn new(folder: &Path) -> io::Result<Self> {
         Ok(Self {
-            file: tempfile::tempfile_in(folder)?,
+            file: nameless_file_in(folder)?,
             index: std::array::from_fn(|_| Mutex::default()),
             room: Mutex::new(Room { free: vec![Vec::new(); SIZES], end_unit: 0 }),
         })

@@ -11,6 +11,7 @@ use std::sync::{Mutex, PoisonError};
 use rayon::prelude::*;
 use tidelock_protocol::record::{Decoded, Decoder, Dropped, Frame, Record};
 use tidelock_protocol::{HostId, Instant};
+use tidelock_untrusted::drafts::nameless_file_in;
 
 use crate::error::IoContext;
 use crate::{Error, Result, Run};
@@ -70,7 +71,7 @@ impl Batch {
 impl PayloadWriter {
     /// The file in `folder` has no name.
     pub fn new(run: &Run, times: RangeInclusive<Instant>, folder: &Path) -> Result<Self> {
-        let file = tempfile::tempfile_in(folder).trying_to("write in", folder)?;
+        let file = nameless_file_in(folder).trying_to("write in", folder)?;
         let (packets, reversed) = Default::default();
         let kept = Mutex::new((
             Payloads { times: times.clone(), folder: folder.into(), file, packets, reversed },

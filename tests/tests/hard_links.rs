@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use tidelock_tests::{Bench, execute};
+use tidelock_tests::{Bench, alone, binary, execute};
 
 /// Makes `folder` what `programs/hard_links.c` expects.
 fn install(bench: &Bench, folder: &str) {
@@ -126,4 +126,21 @@ hosts:
         let ended = bench.run(&scenario, &format!("run{index}"), "").expect(status);
         ended.says(if status == 0 { "passed" } else { "SharedVolume" });
     }
+}
+
+#[test]
+fn a_backups_link_to_one_of_the_machines_files_is_no_input() {
+    let bench = Bench::default();
+    let script = "echo new >/opt/app/etc/one; grep new /opt/app/two";
+    bench.write(
+        "s.yaml",
+        alone("sh", &format!("-c '{script}'")).replace("host: {", "host: { user: root,"),
+    );
+    let script = r#"mount -t tmpfs none /opt && mkdir -p /opt/app/etc /opt/backup || exit
+        echo old > /opt/app/etc/one && ln /opt/app/etc/one /opt/app/two
+        "$0" run s.yaml --out run && ln /opt/app/two /opt/backup/three && "$0" replay run"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)).current_dir(bench.path(""));
+    execute(&mut command).expect(0).says("identical");
 }

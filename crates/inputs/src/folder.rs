@@ -200,9 +200,17 @@ impl Folder {
         Ok(Fact::Entries(entries))
     }
 
-    /// The other names of the file that guests can see, as paths in this tree.
+    /// The other names of the file that guests can see, as paths in this tree. Those of the machine's `/opt/app/etc/settings`
+    /// are sought in `/opt/app`.
     fn other_names(&self, real: &Path) -> io::Result<Fact> {
-        let others = lock(&self.hard_links).others(&self.root, real, &real.metadata()?);
+        // Backups and caches link the machine's files from anywhere, so only a package's own folder counts there.
+        let is_machine = self.root.parent().is_none();
+        let package =
+            real.ancestors().skip(1).find(|folder| matches!(folder.iter().count(), 2 | 3));
+        let Some(top) = (if is_machine { package } else { Some(&*self.root) }) else {
+            return Ok(Fact::Missing);
+        };
+        let others = lock(&self.hard_links).others(top, real, &real.metadata()?);
         let is_seen = |other: &&PathBuf| {
             self.answer(Question::Stat, other).is_ok_and(|it| matches!(it.fact, Fact::File { .. }))
         };

@@ -25,7 +25,7 @@ impl HardLinks {
             self.walk(folder);
         }
         let names = self.names.get(&file).into_iter().flatten();
-        names.filter(|name| *name != path).cloned().collect()
+        names.filter(|name| *name != path && name.starts_with(root)).cloned().collect()
     }
 
     /// Keeps to the file system of `top`, and follows no symbolic link. Guests can't see what it can't read.

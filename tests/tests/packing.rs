@@ -229,6 +229,8 @@ hosts:
     command.arg(tidelock_tests::binary("tidelock")).current_dir(bench.path(""));
     let ended = tidelock_tests::execute(command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
     ended.expect(0).says(RESTART).says(&bench.digest("plain"));
+    bench.run(scenario, "with-room", "--workers 1 --pack").expect(0);
+    assert_eq!(bench.json("with-room/stats.json")["packed_hosts"], 2);
 }
 
 #[test]

@@ -115,6 +115,11 @@ impl RunOptions {
         rayon::ThreadPoolBuilder::new().num_threads(count).build_global().map_err(Error::no_thread)
     }
 
+    /// For a command that runs a stored run's hosts again to look into it. They are packed if process ids are short.
+    pub fn options_for_repeat(&self, durability: Durability) -> Options {
+        Options { pack_mode: self.packing.mode_or(PackMode::Auto), ..self.options(durability) }
+    }
+
     pub fn options(&self, durability: Durability) -> Options {
         Options {
             workers: self.workers.map(usize::from),

@@ -102,7 +102,7 @@ pub fn single_out<'a>(
     last: Instant,
     how: &RunOptions,
 ) -> Result<Alone<'a>> {
-    let alone = Alone::new(original, name, last, how.options(Durability::Synced))?;
+    let alone = Alone::new(original, name, last, how.options_for_repeat(Durability::Synced))?;
     capture(&alone, alone.end()..alone.end())?;
     Ok(alone)
 }

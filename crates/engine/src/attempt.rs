@@ -231,13 +231,19 @@ impl Attempt<'_> {
         }
     }
 
-    /// An error may be due to a shortcut that the attempt has taken: a host's copy, a snapshot or a pack. The next attempt
+    /// An error may be due to a shortcut that the attempt has taken: a host's copy, merged pages, a snapshot or a pack. The next attempt
     /// then does without that. [Bets](crate::bets) come first, and were doubted when the error came.
     fn doubt(&self, mut abort: Abort, state: &RunState<'_>) -> Abort {
         if let Abort::Failed(Error::OverBudget(_) | Error::Machine(_) | Error::GuestLost(_)) = abort
             && let Some(change) = state.measurer.change_if_cut_short(state)
         {
             abort = change.into();
+        }
+        if abort.failure().is_some()
+            && state.shared.control_block().lacks_mappings.load(Relaxed) != 0
+            && state.shared.spill_file.merged_bytes() > 0
+        {
+            return Change::MergeNoPages.into();
         }
         if let Some(snapshots) = self.snapshots {
             abort = snapshots.blame(abort, state.shared);

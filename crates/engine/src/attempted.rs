@@ -28,6 +28,12 @@ pub enum Change {
     },
     MakeNoBets(LostBet),
     BetOnNoPeers,
+    /// Each run of merged pages takes real mappings, and a process has had too few.
+    MergeNoPages,
+    /// The attempt has had this error, with guesses that none of its own attempts had shown to be needed.
+    MakeNoGuesses {
+        cause: String,
+    },
     /// The snapshot has been removed, so the next attempt can't meet it.
     AvoidSnapshot {
         at: Instant,
@@ -62,6 +68,13 @@ impl<T> Attempted<T> {
             Ok(done) => Ok(Self::Done(done)),
             Err(Abort::Again(change)) => Ok(Self::Again(change)),
             Err(Abort::Failed(error)) => Err(error),
+        }
+    }
+
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Attempted<U> {
+        match self {
+            Self::Done(done) => Attempted::Done(change(done)),
+            Self::Again(change) => Attempted::Again(change),
         }
     }
 
@@ -145,6 +158,12 @@ impl fmt::Display for Change {
             ),
             Self::BetOnNoPeers => {
                 write!(f, "a client had been computed beyond a packet that it did not ask for")
+            }
+            Self::MergeNoPages => {
+                write!(f, "a program needed the real mappings that its merged pages took")
+            }
+            Self::MakeNoGuesses { cause } => {
+                write!(f, "it had no result with what other runs or hosts had taught it: {cause}")
             }
             Self::AvoidSnapshot { at, cause } => {
                 write!(f, "its snapshot at {at} was of no use: {cause}")

@@ -27,6 +27,7 @@ mod parker;
 mod parking;
 mod peers;
 mod placement;
+mod refaults;
 mod requests;
 mod router;
 mod run_state;
@@ -78,6 +79,8 @@ pub struct Options {
     pub makes_bets: bool,
     /// Whether it may also be bet that clients hear only from their peers, at the risk of [`Change::BetOnNoPeers`].
     pub bets_on_peers: bool,
+    /// Whether equal pages may be kept once, at the risk of [`Change::MergeNoPages`].
+    pub merges_pages: bool,
     /// The run ends here if that is before its stop time. Until then no host can tell.
     pub until: Instant,
     /// If the watcher interrupts, each host writes its last records wherever it is, and the run is no error.

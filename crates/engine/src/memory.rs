@@ -19,6 +19,7 @@ use crate::census::thread_cpu;
 use crate::machine::{Gauge, Reading};
 pub use crate::parking::THRIFT;
 use crate::parking::{Parking, RESTLESS_RETURNS, Taker, Thrift};
+use crate::refaults::{Refaults, Situation};
 use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
 /// Guests must leave this share of the machine's memory.
@@ -77,6 +78,7 @@ pub(crate) struct Guard {
     parking: Option<(Parking, Pid)>,
     census: Census,
     gauge: Gauge,
+    refaults: Refaults,
     machine_bytes: u64,
     /// What the run took at the last census, when that was, and the processor time that it cost.
     used_bytes: u64,
@@ -131,6 +133,7 @@ impl Guard {
             parking,
             census: Census::of(std::process::id()),
             gauge: Gauge::new(),
+            refaults: Refaults::default(),
             machine_bytes: machine::memory_bytes().unwrap_or(0),
             used_bytes: 0,
             measured_at: Instant::now(),
@@ -165,6 +168,18 @@ impl Guard {
         let spent = shared.as_ref().map(|shared| &shared.allowance).filter(|it| it.is_spent());
         let is_awaited = spent.is_some() && self.is_lenient;
         self.collect();
+        if let Some((parking, _)) = &self.parking {
+            self.refaults.look(Situation {
+                merged_bytes: parking.shared().spill_file.merged_bytes(),
+                spare_bytes,
+                margin_bytes: self.margin_bytes(),
+                restless_pages: parking.restless_pages,
+            });
+        }
+        if self.refaults.is_thrashing() {
+            let _desks = shared.as_ref().map(|shared| shared.parking_turn.write());
+            return Err(self.out_of_memory(Limit { is_budget: false, ..self.limit(spare_bytes) }));
+        }
         if self.is_census_due(spare_bytes, is_awaited) {
             if is_awaited {
                 self.census.forget_guests();
@@ -275,6 +290,7 @@ impl Guard {
     fn margin_bytes(&self) -> u64 {
         self.reserve_bytes()
             + self.burst_bytes().clamp(self.reserve_bytes(), self.machine_bytes / 6)
+            + self.refaults.wanted_bytes()
     }
 
     fn is_machine_short(&self, spare_bytes: u64) -> bool {
@@ -444,8 +460,9 @@ impl Guard {
     }
 
     fn out_of_memory(&self, limit: Limit) -> Error {
-        let (mut needed_bytes, mut all_bytes, mut takers) =
-            (self.used_bytes, self.used_bytes, String::new());
+        let cached_bytes = if limit.is_budget { 0 } else { self.refaults.wanted_bytes() };
+        let used_bytes = self.used_bytes + cached_bytes;
+        let (mut needed_bytes, mut all_bytes, mut takers) = (used_bytes, used_bytes, String::new());
         if let Some((parking, group)) = &self.parking {
             needed_bytes += parking.pages().bytes(RESTLESS_RETURNS);
             all_bytes += parking.pages().bytes(0);

@@ -34,6 +34,10 @@ impl Twins {
         Self { sightings: vec![0; hosts * SIGHTINGS_PER_HOST], area, hashes, indices, is_disturbed }
     }
 
+    pub fn held_bytes(&self) -> u64 {
+        self.hashes.len() as u64 * PAGE_BYTES
+    }
+
     /// Returns whether another host has shown this `hash`, and notes that `host` has.
     pub fn is_common(&mut self, host: HostId, hash: u64) -> bool {
         if self.is_disturbed {

@@ -43,6 +43,9 @@ pub struct PackLimits {
     /// So many hosts keep real processes, and so need no confirmation.
     #[serde(skip)]
     pub spared_hosts: usize,
+    /// So does this one, whatever its kind.
+    #[serde(skip)]
+    pub real_host: Option<HostId>,
 }
 
 /// The paths of the programs that a host runs.
@@ -58,6 +61,13 @@ pub enum PackFailure {
     },
     /// Nothing confirms an error, and any neighbour's wild pointer may have caused it.
     NoResult,
+}
+
+impl PackFailure {
+    /// Whether it says something of the programs, and not only of this machine at this moment.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self, Self::Host { obstacle, .. } if *obstacle != Obstacle::ReceivesTooMuch)
+    }
 }
 
 impl fmt::Display for PackFailure {
@@ -79,6 +89,11 @@ impl PackLimits {
     pub fn take_over(&mut self, found: &Self) {
         self.exclude(found.unpackable.clone());
         self.spared_hosts = 0;
+    }
+
+    /// Whether both keep the same kinds out of packs, and have packs of the same size.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.unpackable, self.max_processes) == (&other.unpackable, other.max_processes)
     }
 
     /// Afterwards the same failure can't happen again.
@@ -143,9 +158,16 @@ impl Pack {
 impl<'a> Placement<'a> {
     /// With no `limits`, nothing is packed.
     pub fn new(world: World<'a>, options: Options, limits: Option<&PackLimits>) -> Self {
-        let limits = limits.filter(|limits| !limits.is_off);
-        let packs = limits.map(|limits| fill_packs(world, options, limits)).unwrap_or_default();
-        Self::with_packs(world, packs)
+        let Some(limits) = limits.filter(|limits| !limits.is_off) else {
+            return Self::with_packs(world, Vec::new());
+        };
+        let place = |aim| Self::with_packs(world, fill_packs(world, options, limits, aim));
+        let quickest = place(Aim::Speed);
+        if machine::has_processes_for(quickest.processes.count() as usize) {
+            quickest
+        } else {
+            place(Aim::FewestProcesses)
+        }
     }
 
     pub fn with_packs(world: World<'a>, packs: Vec<Pack>) -> Self {
@@ -194,12 +216,21 @@ impl<'a> Placement<'a> {
     }
 }
 
-fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pack> {
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    /// Hosts that are rare, or are to be spared, keep real processes.
+    Speed,
+    FewestProcesses,
+}
+
+fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits, aim: Aim) -> Vec<Pack> {
     let mut kinds = BTreeMap::<HostKind, Vec<_>>::new();
     for (host, plan) in world.hosts().map(|host| (host, world.plan(host))) {
         // A host that is to be metered will probably be counted, and would then have to leave its pack.
         if !plan.watches_first_stores
-            && (plan.metering == Metering::OnSuspicion || options.is_disturbed)
+            && limits.real_host != Some(host)
+            && (matches!(plan.metering, Metering::OnSuspicion | Metering::Known(None))
+                || options.is_disturbed)
         {
             let (kind, homes) = kind_and_homes(plan);
             kinds.entry(kind).or_default().push((host, homes));
@@ -209,8 +240,11 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
     let is_shared_out = options.workers > 1 && !options.is_disturbed;
     let min_hosts = if is_shared_out { MIN_HOSTS_PER_WORKER * options.workers } else { 0 };
     let min_hosts = min_hosts.max(world.host_count() / MAX_RARITY);
-    kinds.retain(|kind, hosts| hosts.len() >= min_hosts && !limits.unpackable.contains(kind));
-    spare_busiest(&mut kinds, world.host_count(), limits.spared_hosts);
+    kinds.retain(|kind, _| !limits.unpackable.contains(kind));
+    if aim == Aim::Speed {
+        kinds.retain(|_, hosts| hosts.len() >= min_hosts);
+        spare_busiest(&mut kinds, world.host_count(), limits.spared_hosts);
+    }
 
     let usual = (machine::max_mappings() / MAPPINGS_PER_PROCESS) as usize;
     let max_processes = limits.max_processes.unwrap_or(usual).min(Home::COUNT);

@@ -123,6 +123,7 @@ impl SharedMemory {
             uses_fast_path: options.uses_fast_path,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             runs_code_in_place: options.runs_code_in_place,
+            merges_pages: options.merges_pages,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,
             forks_for_each_host,

@@ -87,6 +87,11 @@ impl SpillFile {
         self.store.file()
     }
 
+    /// How much of the merge area is filled.
+    pub fn merged_bytes(&self) -> u64 {
+        self.twins.lock().as_ref().map_or(0, Twins::held_bytes)
+    }
+
     pub fn index(&self) -> SpillIndex {
         SpillIndex {
             store: self.store.index(),

@@ -46,6 +46,8 @@ pub struct ControlBlock {
     pub spare_processes: AtomicU32,
     /// Nonzero once the user has interrupted a run that is to be kept. A host that sees it stops where it is.
     pub is_interrupted: AtomicU32,
+    /// Nonzero once a process has ended because Linux refused it a real mapping.
+    pub lacks_mappings: AtomicU32,
     /// A bit for each [`Caveat`] that some host has met.
     caveats: AtomicU32,
     pub parking: crate::parking::Board,
@@ -79,6 +81,7 @@ pub struct Setup {
     pub uses_cpuid_faulting: bool,
     /// Generated code runs untranslated, and no stretch is metered.
     pub runs_code_in_place: bool,
+    pub merges_pages: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,

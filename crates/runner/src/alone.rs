@@ -20,9 +20,10 @@ use crate::arrivals::{Arrivals, Capture, cache_key};
 use crate::checks::unread::make_whole;
 use crate::costs::stats_of;
 use crate::metering::with_findings;
+use crate::repeat::{Repeat, Rung};
 use crate::{
-    Attempt, Error, Options, Recipe, Result, WarmState, check_processor, recipe, snapshot_cache,
-    version, work_cache,
+    Attempt, Error, Options, PackMode, Recipe, Result, WarmState, check_processor, recipe,
+    snapshot_cache, version, work_cache,
 };
 
 /// How far the host goes between two calls of a watcher.
@@ -185,29 +186,35 @@ impl<'a> Alone<'a> {
 
     /// Finds the packets that reach the host before `until`, and leaves them in the cache.
     pub fn capture(&self, until: Instant, watch: &mut Watch) -> Result<()> {
-        let (capture, until) =
-            (Capture::of_one(self.original.manifest(), self.host)?, self.whole_if_at_end(until));
-        let until = match self.trace_with_payloads() {
+        let until = self.whole_if_at_end(until);
+        let (capture, until) = match self.trace_with_payloads() {
             Some(run) => {
                 // The capture is kept under the manifest, which a copy with another trace shares.
                 run.require_undamaged()?;
-                capture.add_from(run, self.host).map(|()| Instant::NEVER)?
+                let capture = Capture::of_one(self.original.manifest(), self.host)?;
+                capture.add_from(run, self.host)?;
+                (capture, Instant::NEVER)
             }
-            None => self.capture_by_running(&capture, until, watch).map(|()| until)?,
+            None => {
+                let _only_costs_speed = self.processors.map(|all| sched_setaffinity(None, &all));
+                let options = Options { until, keeps_payloads: false, ..self.options };
+                let repeat = Repeat {
+                    original: self.original,
+                    table: &self.table,
+                    options,
+                    real_host: None,
+                };
+                (repeat.until_done(|rung| self.capture_by_running(rung, watch))?, until)
+            }
         };
         *lock(&self.arrivals) = Some(capture.keep(until, |_| true).map_err(Error::Cache)?);
         Ok(())
     }
 
     /// Leaves the other hosts' packets in the cache too, if it has room for them.
-    fn capture_by_running(
-        &self,
-        capture: &Capture,
-        until: Instant,
-        watch: &mut Watch,
-    ) -> Result<()> {
-        let _only_costs_speed = self.processors.map(|all| sched_setaffinity(None, &all));
-        let manifest = self.original.manifest();
+    fn capture_by_running(&self, rung: Rung<'_>, watch: &mut Watch) -> Result<Attempted<Capture>> {
+        let (manifest, until) = (self.original.manifest(), rung.options.until);
+        let capture = Capture::of_one(manifest, self.host)?;
         let others = Capture::of_all_but(manifest, self.host)?;
         let hashers = Vec::from_iter(manifest.hosts.iter().map(|_| Mutex::<HostHasher>::default()));
         let tap = |host, packets: &[u8]| {
@@ -225,10 +232,7 @@ impl<'a> Alone<'a> {
             hashers.get(host.index()).into_iter().for_each(|hasher| lock(hasher).add(records));
             Ok(())
         };
-        // A capture can't begin again, so it makes no bets.
-        let options =
-            tidelock_engine::Options { until, makes_bets: false, ..self.engine_options() };
-        tidelock_engine::run(
+        let ran = tidelock_engine::run(
             &self.table,
             &self.inputs(Calls::Direct)?,
             tidelock_engine::Storage {
@@ -237,11 +241,13 @@ impl<'a> Alone<'a> {
                 snapshots: None,
             },
             Observers { tap: Some(&tap), ..Observers::default() },
-            options,
-            None,
+            rung.options,
+            rung.packing,
             watch,
-        )?
-        .require_done()?;
+        )?;
+        if let Attempted::Again(change) = ran {
+            return Ok(Attempted::Again(change));
+        }
         let is_right = |host: HostId| match until {
             Instant::NEVER => {
                 lock(&hashers[host.index()]).digest() == manifest.hosts[host.index()].digest
@@ -252,7 +258,7 @@ impl<'a> Alone<'a> {
             return Err(Error::Diverged(self.name().into()));
         }
         let _only_costs_speed = others.keep(self.until, is_right);
-        Ok(())
+        Ok(Attempted::Done(capture))
     }
 
     fn inputs(&self, calls: Calls) -> Result<Inputs> {
@@ -261,7 +267,7 @@ impl<'a> Alone<'a> {
 
     fn engine_options(&self) -> tidelock_engine::Options {
         let options = Options { keeps_payloads: false, ..self.options };
-        Options { is_replay: true, ..options }
+        Options { is_replay: true, pack_mode: PackMode::Never, ..options }
             .for_engine(&self.original.recipe.scenario, self.original.manifest().hosts.len())
     }
 

@@ -9,10 +9,11 @@ use tidelock_inputs::{Covered, Inputs, Pool};
 use tidelock_protocol::Instant;
 use tidelock_trace::{Detail, Digest};
 
+use crate::packing::Packer;
 use crate::plan::Plan;
 use crate::simulator::Simulator;
 use crate::warm_state::patch_cache;
-use crate::{Attempt, Options, Result, WarmState, check_processor};
+use crate::{Attempt, Options, PackMode, Result, WarmState, check_processor};
 
 /// What one such run leaves for the next.
 pub struct CoverageRunner {
@@ -37,13 +38,14 @@ impl CoverageRunner {
         let (inputs, watch) =
             (&Inputs::new(attempt.source, self.pool.clone()), RefCell::new(watch));
         let hosts = attempt.resolved.world().host_count();
-        let options = Options { workers, is_replay: true, ..Options::default() }
-            .for_engine(attempt.scenario, hosts);
+        let options = Options { workers, is_replay: true, ..Options::default() };
+        let packer = Packer::if_needed(hosts, Options { pack_mode: PackMode::Auto, ..options });
+        let options = options.for_engine(attempt.scenario, hosts);
         let mut simulator = Simulator {
             out: &scratch.join("run"),
             inputs,
             options: tidelock_engine::Options { notes_coverage: true, ..options },
-            plan: Plan::plain(&mut self.warm_state.hints, options),
+            plan: Plan { packer, ..Plan::plain(&mut self.warm_state.hints, options) },
             on_guests_gone: None,
             part: attempt.part,
             pool: &mut self.warm_state.pool,

@@ -39,6 +39,7 @@ mod profile;
 mod readiness;
 mod recipe;
 mod recoveries;
+mod repeat;
 mod service;
 mod shell;
 mod simulator;

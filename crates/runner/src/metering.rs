@@ -21,6 +21,9 @@ const MAX_IDLE_RUNS: u32 = 16;
 /// Under `--disturb`, one host in so many is metered throughout.
 const HOSTS_A_DISTURBANCE: u64 = 4;
 
+/// Once a run has begun again for so many kinds of host, it guesses that all need the same.
+const MAX_KINDS_ONE_BY_ONE: usize = 3;
+
 #[derive(Default)]
 pub struct Hints {
     metered: BTreeMap<HostKind, Hint>,
@@ -36,7 +39,14 @@ pub struct Hints {
 /// What the file holds: the kinds that are metered, those that are watched, and whether there are strangers.
 type Memo = (Vec<(HostKind, Hint)>, BTreeSet<HostKind>, bool);
 
-#[derive(Serialize, Deserialize)]
+/// What is done for all hosts, in place of beginning again for each of many kinds.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Blanket {
+    watches: bool,
+    metered_from: Option<Instant>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Hint {
     from: Instant,
     /// The one host that has needed it. Once a second has, it goes for all that run the same programs.
@@ -69,24 +79,44 @@ impl Hints {
         self.keep();
     }
 
-    /// Returns the table of `world` with these hints, and with those that follow from the settings of the `original`
-    /// of a replay. Returns `None` if there are none.
+    /// Returns what is guessed for all hosts, if these are the hints that one run's attempts have shown.
+    pub(crate) fn blanket(&self) -> Blanket {
+        let first = self.metered.values().map(|hint| hint.from).min();
+        Blanket {
+            watches: self.watched.len() >= MAX_KINDS_ONE_BY_ONE,
+            metered_from: first.filter(|_| self.metered.len() >= MAX_KINDS_ONE_BY_ONE),
+        }
+    }
+
+    /// Keeps only the `proved` ones, in the cache too.
+    pub(crate) fn reduce_to(&mut self, proved: &Self) {
+        (self.metered, self.watched) = (proved.metered.clone(), proved.watched.clone());
+        if self.is_on_file {
+            self.keep();
+        }
+    }
+
+    /// Returns the table of `world` with these hints, the `blanket`, and the hints that follow from the settings of the
+    /// `original` of a replay. Returns `None` if there are none.
     pub fn mark(
         &self,
         world: World<'_>,
         original: Option<&Settings>,
+        blanket: Blanket,
         Options { is_disturbed, runs_code_in_place, .. }: Options,
     ) -> Option<Vec<u8>> {
         let original =
             original.filter(|found| !found.counted.is_empty() || !found.watched.is_empty());
-        if original.is_none() && !is_disturbed && self.metered.is_empty() && self.watched.is_empty()
-        {
+        let is_empty =
+            self.metered.is_empty() && self.watched.is_empty() && blanket == Blanket::default();
+        if original.is_none() && !is_disturbed && is_empty {
             return None;
         }
         let random = RandomState::new();
         Some(world.with_plans(|host, plan| {
             let kind = kind_of(world, host);
-            plan.watches_first_stores = self.watched.contains(&kind)
+            plan.watches_first_stores = blanket.watches
+                || self.watched.contains(&kind)
                 || original.is_some_and(|found| found.watched.contains(&host.0));
             let is_for_host =
                 |hint: &&Hint| hint.only.as_ref().is_none_or(|name| *name == plan.name);
@@ -96,6 +126,7 @@ impl Hints {
                 is_disturbed && random.hash_one(host.0).is_multiple_of(HOSTS_A_DISTURBANCE);
             let starts = [
                 hint.map(|hint| hint.from),
+                blanket.metered_from,
                 onset.map(|onset| start_of_period(onset.at, WORK_PERIOD)),
                 is_drawn.then_some(Instant::ZERO),
             ];
@@ -108,6 +139,11 @@ impl Hints {
 
     /// The host with this `name` should have been metered `from` that time. It is from now on.
     pub fn learn(&mut self, world: World<'_>, name: &str, from: Instant) {
+        self.add_metered(world, name, from);
+        self.keep();
+    }
+
+    fn add_metered(&mut self, world: World<'_>, name: &str, from: Instant) {
         let kind = kind_of(world, world.resolve(name).expect("the engine has named a host"));
         let hint = self.metered.entry(kind).or_insert(Hint {
             from,
@@ -116,13 +152,26 @@ impl Hints {
         });
         hint.only.take_if(|only| only != name);
         (hint.from, hint.idle_runs) = (hint.from.min(from), 0);
-        self.keep();
     }
 
     /// The host with this `name` should have been watched. It is from now on, as are all that run the same programs.
     pub fn watch(&mut self, world: World<'_>, name: &str) {
         self.watched
             .insert(kind_of(world, world.resolve(name).expect("the engine has named a host")));
+        self.keep();
+    }
+
+    /// A run of `world` has ended with these `hosts`, under a blanket that has hidden which of them needed it.
+    pub(crate) fn learn_from_all(&mut self, world: World<'_>, hosts: &[HostSummary]) {
+        for (host, summary) in world.hosts().zip(hosts) {
+            if summary.needs_first_stores {
+                self.watched.insert(kind_of(world, host));
+            }
+            if let Some(counted) = &summary.counted {
+                let from = start_of_period(counted.onset.at, WORK_PERIOD);
+                self.add_metered(world, world.name(host), from);
+            }
+        }
         self.keep();
     }
 

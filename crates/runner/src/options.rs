@@ -70,6 +70,7 @@ impl Options {
             records_only_events: self.detail_for(scenario) == Detail::VerdictOnly,
             makes_bets: self.makes_bets,
             bets_on_peers: true,
+            merges_pages: true,
             until: self.until,
             keeps_interrupted: false,
             shows_accesses: false,

@@ -4,9 +4,12 @@
 //!
 //! A replay needs no second run of its packed hosts: an equal digest shows that each did what it did in the original.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use tidelock_engine::{PackFailure, PackLimits, Packing, machine};
+use tidelock_engine::{HostKind, PackFailure, PackLimits, Packing, machine};
 use tidelock_inputs::Listing;
+use tidelock_protocol::HostId;
 use tidelock_scenario::Scenario;
 use tidelock_trace::Digest;
 
@@ -52,6 +55,9 @@ pub struct Packer {
     options: Options,
     lacks_processes: bool,
     memo: Memo,
+    /// Those of the next attempt, and the part of them that this run's own attempts have shown.
+    limits: PackLimits,
+    proved: PackLimits,
     file: MemoFile,
     /// The digest that would confirm the next attempt.
     expected: Option<Digest>,
@@ -63,17 +69,41 @@ impl Packer {
         // Some kinds of host are kept out of packs only by what it takes to confirm them.
         let is_screening = options.pack_mode == PackMode::Unconfirmed;
         let file = MemoFile::about("packing", (scenario.text(), programs, is_screening));
-        let mut memo: Memo = file.read().unwrap_or_default();
+        Self::new(file, hosts, options)
+    }
+
+    /// For a run that repeats a part of `original` to look at it. That is packed only if it must be, and is confirmed.
+    pub fn for_repeat(
+        original: &Original,
+        options: Options,
+        real_host: Option<HostId>,
+    ) -> Option<Self> {
+        let mut this = Self::new(MemoFile::default(), original.manifest().hosts.len(), options);
+        (this.limits.real_host, this.proved.real_host) = (real_host, real_host);
+        this.limits.exclude(unpackable_of(original).unwrap_or_default());
+        this.is_needed().then_some(this)
+    }
+
+    /// The same for a run of so many `hosts` of which nothing is known.
+    pub fn if_needed(hosts: usize, options: Options) -> Option<Self> {
+        Some(Self::new(MemoFile::default(), hosts, options)).filter(Self::is_needed)
+    }
+
+    fn new(file: MemoFile, hosts: usize, options: Options) -> Self {
+        let memo: Memo = file.read().unwrap_or_default();
+        let (mut limits, mut proved) = (memo.limits.clone(), PackLimits::default());
         if let PackMode::AllBut(spared_hosts) = options.pack_mode
             && !memo.pays
         {
-            memo.limits.spared_hosts = spared_hosts;
+            (limits.spared_hosts, proved.spared_hosts) = (spared_hosts, spared_hosts);
         }
         Self {
             options,
             lacks_processes: options.pack_mode == PackMode::Auto
                 && !machine::has_processes_for(hosts),
             memo,
+            limits,
+            proved,
             file,
             expected: None,
         }
@@ -86,9 +116,9 @@ impl Packer {
         if manifest.version != version() {
             return;
         }
-        let unpackable = original.trace().and_then(|run| costs::unpackable_in(run.folder()));
+        let unpackable = unpackable_of(original);
         if unpackable.is_some() || self.is_needed() {
-            self.memo.limits.exclude(unpackable.unwrap_or_default());
+            self.limits.exclude(unpackable.unwrap_or_default());
             self.expected = Some(manifest.digest);
         }
     }
@@ -102,7 +132,7 @@ impl Packer {
     pub fn packing(&self) -> Option<Packing<'_>> {
         let Options { pack_mode, max_unpacked_hosts, .. } = self.options;
         (self.is_needed() || self.memo.pays || self.expected.is_some()).then(|| Packing {
-            limits: &self.memo.limits,
+            limits: &self.limits,
             doubts_errors: max_unpacked_hosts.is_none(),
             is_confirmed: pack_mode != PackMode::Unconfirmed && self.expected.is_none(),
             max_unpacked_hosts: max_unpacked_hosts.unwrap_or(u64::MAX),
@@ -118,14 +148,37 @@ impl Packer {
         self.memo.pays
     }
 
-    pub fn learn_that_it_pays(&mut self, limits: &PackLimits) {
-        self.memo.limits.take_over(limits);
+    pub fn learn_that_it_pays(&mut self, found: &PackLimits) {
+        for limits in [&mut self.limits, &mut self.proved, &mut self.memo.limits] {
+            limits.take_over(found);
+        }
         self.memo.pays = true;
         self.file.write(&self.memo);
     }
 
     pub fn learn(&mut self, failure: &PackFailure) {
-        self.memo.limits.learn(failure);
-        self.file.write(&self.memo);
+        self.limits.learn(failure);
+        self.proved.learn(failure);
+        if failure.is_lasting() {
+            self.memo.limits.learn(failure);
+            self.file.write(&self.memo);
+        }
     }
+
+    /// Whether the next attempt has limits that only other runs have shown.
+    pub fn has_guesses(&self) -> bool {
+        self.packing().is_some() && !self.limits.is_like(&self.proved)
+    }
+
+    /// Drops those, from the cache too.
+    pub fn drop_guesses(&mut self) {
+        if self.has_guesses() {
+            (self.limits, self.memo.limits) = (self.proved.clone(), PackLimits::default());
+            self.file.write(&self.memo);
+        }
+    }
+}
+
+fn unpackable_of(original: &Original) -> Option<BTreeSet<HostKind>> {
+    costs::unpackable_in(original.trace()?.folder())
 }

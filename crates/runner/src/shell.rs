@@ -2,14 +2,13 @@
 //! Nothing is stored. `protocol/src/shell.rs` has what the hosts say.
 
 use std::ops::ControlFlow;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use tidelock_engine::Error::Interrupted;
-use tidelock_engine::{Attempted, Change};
-use tidelock_engine::{Observers, Snapshots, Storage, stop_delay};
+use tidelock_engine::Error::{CannotBeginAgain, Interrupted};
+use tidelock_engine::{Attempted, Observers, Packing, Snapshots, Storage, stop_delay};
 use tidelock_inputs::Calls;
 use tidelock_protocol::counted::Execution;
 use tidelock_protocol::home::Home;
@@ -21,6 +20,7 @@ use tidelock_scenario::SEARCH_PATH;
 use tidelock_trace::{Outcome, PastCheck};
 
 use crate::alone::lock;
+use crate::repeat::{Repeat, Rung};
 use crate::{Error, Options, Original, Result, WarmState, work_cache};
 
 /// How long the user is waited for between two looks at whether the past has turned out to differ.
@@ -63,6 +63,7 @@ struct Session<'a> {
     /// By host, if the run has a trace.
     checks: Vec<Mutex<PastCheck<'a>>>,
     hosts_in_past: AtomicUsize,
+    has_begun: AtomicBool,
     difference: OnceLock<tidelock_trace::Error>,
     end: OnceLock<ShellEnd>,
 }
@@ -108,34 +109,28 @@ impl<'a> Shell<'a> {
         options: Options,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<ShellEnd> {
-        loop {
-            match self.attempt(user, options, watch)? {
-                Attempted::Again(Change::AvoidSnapshot { .. }) => {}
-                outcome => return Ok(outcome.require_done()?),
-            }
-        }
+        let options = Options { keeps_payloads: false, ..options };
+        // The user's command is another program, which no pack can start.
+        Repeat { original: self.original, table: &self.table, options, real_host: Some(self.host) }
+            .until_done(|rung| self.attempt(user, rung, watch))
     }
 
     fn attempt(
         &self,
         user: &dyn User,
-        options: Options,
+        Rung { options, packing, uses_snapshots }: Rung<'_>,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<Attempted<ShellEnd>> {
-        let (original, world) = (self.original, self.world());
         let inputs = WarmState::default().inputs(self.source.clone(), Calls::Direct)?.lenient();
-        let options = tidelock_engine::Options {
-            makes_bets: false,
-            keeps_payloads: false,
-            ..Options { is_replay: true, ..options }
-                .for_engine(&original.recipe.scenario, world.host_count())
-        };
+        // The copy has no end at which to confirm its packs. Its past is compared with the original's.
+        let packing = packing.map(|packing| Packing { is_confirmed: false, ..packing });
+        let is_packed = packing.is_some();
         let session = Session::new(self, user);
         let reply = &|host, message: Message<'_>| session.reply(host, message).ok_or(Interrupted);
         let shell = Some(tidelock_engine::Shell { at: self.at, reply });
         // There can be no snapshot at the stop time itself.
         let save_at = &[Instant::from_nanos(self.at.as_nanos().saturating_sub(1))];
-        let cache = original.snapshots();
+        let cache = self.original.snapshots().filter(|_| uses_snapshots);
         let storage = Storage {
             snapshots: cache.as_ref().map(|(cache, lineage)| Snapshots {
                 restores_until: self.at,
@@ -149,12 +144,24 @@ impl<'a> Shell<'a> {
         };
         let observers = Observers { shell, ..Observers::default() };
         let ran =
-            tidelock_engine::run(&self.table, &inputs, storage, observers, options, None, watch);
+            tidelock_engine::run(&self.table, &inputs, storage, observers, options, packing, watch);
         let is_checked =
             session.hosts_in_past.load(SeqCst) == 0 || matches!(ran, Ok(Attempted::Done(_)));
         match (session.difference.into_inner(), session.end.into_inner()) {
             (Some(difference), _) => Err(difference.into()),
             (None, Some(end)) if is_checked => Ok(Attempted::Done(end)),
+            // What the user's command has read and shown can't be taken back.
+            _ if is_packed
+                && session.has_begun.load(SeqCst)
+                && !matches!(ran, Ok(Attempted::Done(_))) =>
+            {
+                let cause = ran.and_then(Attempted::require_done).expect_err("it is not done");
+                Err(match cause {
+                    Interrupted => cause,
+                    _ => CannotBeginAgain(cause.to_string()),
+                }
+                .into())
+            }
             _ => match ran? {
                 Attempted::Done(summary) => {
                     Err(Error::BadShell(format!("the hosts have stopped before {}", summary.end)))
@@ -207,6 +214,7 @@ impl<'a> Session<'a> {
             user,
             checks: shell.original.past_checks(shell.at),
             hosts_in_past: shell.world().host_count().into(),
+            has_begun: AtomicBool::new(false),
             difference: OnceLock::new(),
             end: OnceLock::new(),
         }
@@ -242,6 +250,7 @@ impl<'a> Session<'a> {
                 self.check(host, PastCheck::finish)?;
                 self.hosts_in_past.fetch_sub(1, SeqCst);
                 if host == self.shell.host {
+                    self.has_begun.store(true, SeqCst);
                     return Some(Reply::Run(self.shell.command.clone().into(), self.user.begin()));
                 }
             }

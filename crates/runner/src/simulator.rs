@@ -73,9 +73,7 @@ impl Simulator<'_> {
                 self.plan.hints.learn(world, world.name(host), from);
             }
         }
-        if !self.plan.runs_code_in_place {
-            self.plan.hints.age(world, hosts);
-        }
+        self.plan.learn_from_end(world, hosts);
         Ok(simulated)
     }
 
@@ -126,15 +124,17 @@ impl Simulator<'_> {
         self.until_done(table, |this| this.attempt(table, detail, observers, options))
     }
 
-    /// The one loop in which a world begins again. Each round changes the plan, and tells the onlooker why.
+    /// The loop in which a world begins again. Each round changes the plan, and tells the onlooker why.
     fn until_done<T>(
         &mut self,
         table: &[u8],
         attempt: impl Fn(&mut Self) -> Result<Attempted<T>>,
     ) -> Result<T> {
+        let world = World::new(table).expect("the builder wrote it");
         loop {
             let asked_before = self.inputs.listing();
-            let change = match attempt(self)? {
+            let outcome = attempt(self);
+            let change = match self.plan.doubt(outcome, world, self.options)? {
                 Attempted::Done(done) => return Ok(done),
                 Attempted::Again(change) => change,
             };
@@ -144,7 +144,7 @@ impl Simulator<'_> {
                 self.onlooker.inspect(|onlooker| onlooker.begins_again(&reason));
                 self.restarts.push(reason);
             }
-            self.plan.apply(change, World::new(table).expect("the builder wrote it"))?;
+            self.plan.apply(change, world)?;
         }
     }
 
@@ -162,7 +162,7 @@ impl Simulator<'_> {
         let world = World::new(table).expect("the builder wrote it");
         let writer = Writer::with_detail(self.out, table, detail)?;
         let profiler = options.is_profiled.then(Profiler::start);
-        let hinted = self.plan.hints.mark(world, self.plan.findings, options);
+        let hinted = self.plan.mark(world, options);
         let on_sample = self.onlooker.filter(|onlooker| onlooker.heeds_turns()).map(|onlooker| {
             move |Sample { host, last_line }| {
                 // A wild write may have changed the number.

@@ -78,3 +78,9 @@ pub fn wait_long(doorbell: &AtomicU32, soon: [usize; 5], on_waking: impl Fn()) {
         on_waking();
     }
 }
+
+/// Tells the engine why this process is about to end, so that it can begin again with fewer shortcuts.
+#[cold]
+pub fn note_lack_of_mappings() {
+    control_block().lacks_mappings.store(1, core::sync::atomic::Ordering::Relaxed);
+}

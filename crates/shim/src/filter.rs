@@ -54,7 +54,10 @@ const RULES: &[(Sysno, &[Condition])] = {
         (mmap, &[SHARED, (4, OneOf(&[RUN_FD as u32]))]),
         (munmap, &[]),
         (mprotect, &[]),
-        (madvise, &[(2, OneOf(&[MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK, MADV_HUGEPAGE]))]),
+        (
+            madvise,
+            &[(2, OneOf(&[MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK, MADV_HUGEPAGE, MADV_RANDOM]))],
+        ),
         (mremap, &[(3, OneOf(&[MREMAP_MAYMOVE | MREMAP_FIXED]))]),
         (fallocate, &[STORE, (1, OneOf(&[FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE]))]),
         (rt_sigreturn, &[]),

@@ -4,6 +4,9 @@
 //! A page is really read-only until its first store since it was mapped, and again after each fork. As with
 //! a parked page, the fault is served beneath the rest of the shim, so neither the guest nor its kernel can tell.
 //! Every change to the real protection of a guest's pages passes through [`protect`].
+//!
+//! The guest's own mappings come first: a real call that Linux refuses is made again [with all runs closed](with_room).
+//! So no real call is made while the state is borrowed, and the state is true before each.
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -11,9 +14,10 @@ use core::ops::Range;
 
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
 use rangemap::{RangeMap, RangeSet};
+use syscalls::{Errno, Sysno};
 use tidelock_protocol::layout::PAGE_BYTES;
 
-use crate::linux::real;
+use crate::linux::{self, attempt, real};
 use crate::process::{space, this};
 use crate::trap::{SignalContext, SignalInfo};
 
@@ -21,6 +25,11 @@ use crate::trap::{SignalContext, SignalInfo};
 const MAX_OPEN_RUNS: usize = 4096;
 /// A smaller mapping can't be split into enough pieces to matter.
 const MIN_UNITED_BYTES: u64 = 1 << 20;
+
+const ALL: Range<u64> = 0..u64::MAX;
+
+/// Pages, and the protection that the rest of the shim has asked for.
+type Parts = Vec<(Range<u64>, u32)>;
 
 /// Each set lies within the one before.
 #[derive(Clone, Default)]
@@ -50,28 +59,39 @@ pub fn is_on() -> bool {
     with_state(|_| ()).is_some()
 }
 
+/// Makes a real `call` that changes the guest's mappings. If Linux has too few, the open runs give theirs back.
+#[inline(always)]
+pub fn with_room(call: impl Fn() -> Result<usize, Errno>) -> Result<usize, Errno> {
+    match call() {
+        Err(Errno::ENOMEM) if close_within(&ALL) => call(),
+        result => result,
+    }
+}
+
 /// Does what `mprotect` would to `pages`, which are the guest's.
 #[inline]
 pub fn protect(pages: Range<u64>, protection: u32) {
     really_protect(&pages, protection);
-    with_state(|state| {
-        for part in Vec::from_iter(state.mapped_within(&pages).map(|(part, _)| part)) {
-            state.mapped.insert(part.clone(), protection);
-            state.open.gaps(&part).for_each(|closed| close(&closed, protection));
-        }
+    let closed = with_state(|state| {
+        let parts = Vec::from_iter(state.mapped_within(&pages).map(|(part, _)| part));
+        state.mapped.extend(parts.iter().map(|part| (part.clone(), protection)));
+        Vec::from_iter(parts.iter().flat_map(|part| state.open.gaps(part)))
     });
+    for part in closed.unwrap_or_default() {
+        close(&part, protection);
+    }
 }
 
 /// `pages` have just been mapped. They are private, and hold no bytes of the shim's, if they `are_zeros`.
 #[inline]
 pub fn on_mapping(pages: Range<u64>, protection: u32, are_zeros: bool) {
-    with_state(|state| {
-        if are_zeros && pages.end - pages.start >= MIN_UNITED_BYTES {
-            unite(pages.start..pages.start + PAGE_BYTES, protection);
-        }
-        close(&pages, protection);
-        state.mapped.insert(pages, protection);
-    });
+    if with_state(|state| state.mapped.insert(pages.clone(), protection)).is_none() {
+        return;
+    }
+    if are_zeros && pages.end - pages.start >= MIN_UNITED_BYTES {
+        unite(pages.start..pages.start + PAGE_BYTES, protection);
+    }
+    close(&pages, protection);
 }
 
 /// Linux never joins two pieces of a mapping if each had its first store while they were apart. So a new
@@ -99,12 +119,10 @@ pub fn forget(pages: &Range<u64>) {
 
 /// `pages` have lost their private changes.
 pub fn on_discard(pages: &Range<u64>) {
-    with_state(|state| {
-        if !pages.is_empty() {
-            state.close_within(pages);
-            state.forget_stores(pages);
-        }
-    });
+    if is_on() && !pages.is_empty() {
+        close_within(pages);
+        with_state(|state| state.forget_stores(pages));
+    }
 }
 
 /// `pages` have moved `to` that address, with their real protection.
@@ -123,8 +141,8 @@ pub fn on_move(pages: &Range<u64>, to: u64) {
 
 /// Comes before a fork, after which both sides share all pages. Returns the child's state.
 pub fn share() -> Option<Box<FirstStores>> {
+    close_within(&ALL);
     with_state(|state| {
-        state.close_within(&(0..u64::MAX));
         state.exclusive.clear();
         Box::new(state.clone())
     })
@@ -151,27 +169,49 @@ pub fn is_exclusive(address: u64) -> bool {
 
 /// Returns whether the signal was for a store into a closed page, which is now open.
 pub fn catch(info: &SignalInfo, context: &SignalContext) -> bool {
-    info.is_write(context) && with_state(|state| state.admit(info.address)) == Some(true)
+    if !info.is_write(context) {
+        return false;
+    }
+    let Some(protection) = with_state(|state| state.admit(info.address)).flatten() else {
+        return false;
+    };
+    if with_state(|state| state.open.len() >= MAX_OPEN_RUNS) == Some(true) {
+        close_within(&ALL);
+    }
+    let closed = with_state(|state| state.closed_around(info.address)).expect("it is watched");
+    really_protect(&closed, protection);
+    with_state(|state| state.open.insert(closed));
+    true
+}
+
+/// Returns whether any of `pages` was open.
+#[inline(never)]
+fn close_within(pages: &Range<u64>) -> bool {
+    let parts = with_state(|state| state.take_open(pages)).unwrap_or_default();
+    for (part, protection) in &parts {
+        close(part, *protection);
+    }
+    !parts.is_empty()
 }
 
 impl FirstStores {
-    fn admit(&mut self, address: u64) -> bool {
-        let Some((mapping, &protection)) = self.mapped.get_key_value(&address) else {
-            return false;
-        };
+    /// Notes a store at `address` and returns its page's protection, if only the watch has made it fault.
+    fn admit(&mut self, address: u64) -> Option<u32> {
+        let &protection = self.mapped.get(&address)?;
         if protection & PROT_WRITE == 0 || self.open.contains(&address) {
-            return false;
+            return None;
         }
-        let (mapping, start) = (mapping.clone(), address - address % PAGE_BYTES);
-        if self.open.len() >= MAX_OPEN_RUNS {
-            self.close_within(&(0..u64::MAX));
-        }
+        let start = address - address % PAGE_BYTES;
         self.own.insert(start..start + PAGE_BYTES);
         self.exclusive.insert(start..start + PAGE_BYTES);
-        let run = overlap(self.exclusive.get(&start).expect("it was just added"), &mapping);
-        self.open.gaps(&run).for_each(|closed| really_protect(&closed, protection));
-        self.open.insert(run);
-        true
+        Some(protection)
+    }
+
+    /// Returns a range with all the closed pages that may be opened along with the one just admitted at `address`.
+    fn closed_around(&self, address: u64) -> Range<u64> {
+        let (mapping, _) = self.mapped.get_key_value(&address).expect("it has been admitted");
+        let run = overlap(self.exclusive.get(&address).expect("it has been admitted"), mapping);
+        self.open.gaps(&run).reduce(|first, last| first.start..last.end).expect("it is closed")
     }
 
     fn mapped_within(&self, pages: &Range<u64>) -> impl Iterator<Item = (Range<u64>, u32)> {
@@ -179,11 +219,11 @@ impl FirstStores {
         parts.filter(|(part, _)| !part.is_empty())
     }
 
-    fn close_within(&mut self, pages: &Range<u64>) {
-        for run in within(&self.open, pages) {
-            self.mapped_within(&run).for_each(|(part, protection)| close(&part, protection));
-        }
+    /// Returns the open parts of `pages`, which the caller must close.
+    fn take_open(&mut self, pages: &Range<u64>) -> Parts {
+        let runs = Vec::from_iter(within(&self.open, pages));
         self.open.remove(pages.clone());
+        runs.iter().flat_map(|run| self.mapped_within(run)).collect()
     }
 
     fn forget_stores(&mut self, pages: &Range<u64>) {
@@ -211,5 +251,6 @@ fn close(pages: &Range<u64>, protection: u32) {
 #[inline]
 fn really_protect(pages: &Range<u64>, protection: u32) {
     // SAFETY: the pages are the guest's.
-    unsafe { real!(mprotect, pages.start, pages.end - pages.start, protection) };
+    let call = || unsafe { attempt!(mprotect, pages.start, pages.end - pages.start, protection) };
+    linux::must(Sysno::mprotect, with_room(call));
 }

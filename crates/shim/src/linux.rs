@@ -79,6 +79,11 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
         if crate::pack::is_packed() && matches!(errno, Errno::ENOMEM | Errno::EMFILE) {
             crate::pack::meet(Obstacle::PackIsFull);
         }
+        // A process that has the spill file may have merged pages, and has the control block.
+        let may_have_merged = crate::process::this().spill_file.get().is_some();
+        if errno == Errno::ENOMEM && parking::calls::names_memory(number) && may_have_merged {
+            crate::doorbell::note_lack_of_mappings();
+        }
         let advice = match (number, errno) {
             (Sysno::clone, Errno::EAGAIN) => "; raise `ulimit -u` or kernel.pid_max",
             (_, Errno::ENOMEM) => "; free memory, or raise `ulimit -v` or vm.max_map_count",
@@ -157,9 +162,22 @@ pub fn exit(code: i32) -> ! {
 /// # Safety
 /// Nothing of the shim's may be in use at `pages`.
 pub unsafe fn map(pages: Range<u64>, protection: u32, flags: u32, fd: i32, offset: u64) {
+    // SAFETY: the caller gives up the range.
+    must(Sysno::mmap, unsafe { try_map(pages, protection, flags, fd, offset) });
+}
+
+/// # Safety
+/// As for [`map`].
+pub unsafe fn try_map(
+    pages: Range<u64>,
+    protection: u32,
+    flags: u32,
+    fd: i32,
+    offset: u64,
+) -> Result<usize, Errno> {
     let flags = flags | MAP_FIXED | MAP_NORESERVE;
     // SAFETY: the caller gives up the range.
-    unsafe { real!(mmap, pages.start, pages.end - pages.start, protection, flags, fd, offset) };
+    unsafe { attempt!(mmap, pages.start, pages.end - pages.start, protection, flags, fd, offset) }
 }
 
 pub fn read_file(fd: i32, offset: u64, into: &mut [u8]) {

@@ -4,7 +4,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, MAP_PRIVATE};
+use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, MADV_RANDOM, MAP_PRIVATE};
 use tidelock_kernel::platform::Protection;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::merging::{NO_HASH, Twin};
@@ -37,8 +37,11 @@ pub fn merge_if_earned() {
         return;
     }
     let (parts, mut merging_ns) = (host::kernel().mergeable_pages(), 0);
-    for (pages, protection) in parts {
+    'look: for (pages, protection) in parts {
         for start in pages.clone().step_by(ROW_PAGES * PAGE) {
+            if !host::kernel().has_mappings_for_merging() {
+                break 'look;
+            }
             let twins = find_twins(start..pages.end.min(start + (ROW_PAGES * PAGE) as u64));
             if twins.iter().any(|&word| Twin::from_word(word) != Twin::None) {
                 merging_ns -= cpu_ns();
@@ -124,5 +127,9 @@ fn write_to_area(offset: u64, bytes: &[u8]) -> bool {
 fn replace(pages: Range<u64>, protection: Protection, offset: u64) {
     // SAFETY: the pages are the guest's, and keep their bytes and their protection.
     unsafe { linux::map(pages.clone(), protection.bits(), MAP_PRIVATE, spill_file(), offset) };
+    // A fault on a page that Linux has evicted would else read megabytes of other hosts' pages, and evict as many.
+    // SAFETY: it changes no byte.
+    let _only_costs_speed =
+        unsafe { attempt!(madvise, pages.start, pages.end - pages.start, MADV_RANDOM) };
     host::kernel().note_merged(pages);
 }

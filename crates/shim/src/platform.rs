@@ -100,9 +100,11 @@ impl Platform for RealPlatform {
         };
         if guest_bytes(&pages) > 0 {
             pack::admit(&pages);
-            first_stores::forget(&pages);
+            let rights = protection.in_effect().bits();
             // SAFETY: the pages are the guest's.
-            unsafe { linux::map(pages.clone(), protection.in_effect().bits(), flags, fd, offset) };
+            let call = || unsafe { linux::try_map(pages.clone(), rights, flags, fd, offset) };
+            linux::must(syscalls::Sysno::mmap, first_stores::with_room(call));
+            first_stores::forget(&pages);
             if let (Backing::Input { offset }, true) = (backing, is_data) {
                 let bytes = (pages.end - pages.start) as usize;
                 // SAFETY: they have just been mapped as writable, and the guest isn't running.
@@ -123,7 +125,8 @@ impl Platform for RealPlatform {
         let unmap = |pages: Range<u64>| {
             if let bytes @ 1.. = guest_bytes(&pages) {
                 // SAFETY: the pages are the guest's.
-                unsafe { real!(munmap, pages.start, bytes) };
+                let call = || unsafe { attempt!(munmap, pages.start, bytes) };
+                linux::must(syscalls::Sysno::munmap, first_stores::with_room(call));
                 first_stores::forget(&pages);
             }
         };
@@ -159,9 +162,9 @@ impl Platform for RealPlatform {
         let bytes = guest_bytes(&(to..to + guest_bytes(&pages)));
         pack::admit(&(to..to + bytes));
         // SAFETY: both ranges are the guest's.
-        let moved = unsafe {
+        let moved = first_stores::with_room(|| unsafe {
             attempt!(mremap, pages.start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to)
-        };
+        });
         // Before 6.17 Linux moves one of its mappings at a time, and only it knows where they end.
         let half = (bytes / 2) & !(PAGE_BYTES - 1);
         if moved == Err(syscalls::Errno::EFAULT) && half > 0 {

@@ -30,7 +30,9 @@ fn tidy() {
     if hosts >= MANY_HOSTS || is_disturbed {
         host::kernel().free_spare_buffers();
         memory_file::spill_common_files();
-        merging::merge_if_earned();
+        if doorbell::control_block().setup.merges_pages {
+            merging::merge_if_earned();
+        }
     }
     crate::generated::tidy();
     heap::give_back_beyond(if is_disturbed {

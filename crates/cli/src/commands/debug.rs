@@ -61,7 +61,7 @@ pub struct Debug {
 impl Debug {
     pub fn execute(self) -> Result<Exit> {
         let original = open(&self.run)?;
-        let options = self.run_options.options(Durability::Scratch);
+        let options = self.run_options.options_for_repeat(Durability::Scratch);
         let mut alone = Alone::new(&original, &self.host, Instant::NEVER, options)?;
         require_recorded(original.manifest(), Some(alone.name()))?;
         alone.checks_captures = !self.serve;

@@ -76,7 +76,7 @@ impl Shell {
             // There is only a digest to check the past by. The capture remembers that it has held.
             single_out(&original, &self.host, Instant::NEVER, &self.run_options)?;
         }
-        let options = self.run_options.options(Durability::Scratch);
+        let options = self.run_options.options_for_repeat(Durability::Scratch);
         let end = attempt::watched(shell.at, |watch| shell.run(&streams, options, watch));
         let status = match (streams.close()?, end) {
             (Some(signal), _) => SIGNALLED + signal,

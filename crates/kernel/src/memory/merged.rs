@@ -63,13 +63,14 @@ impl Mapping {
 }
 
 impl AddressSpace {
+    pub fn has_mappings_for_merging(&self) -> bool {
+        self.mapping_count() <= MAX_MAPPINGS && self.merged.runs <= MAX_RUNS
+    }
+
     pub fn mergeable_pages(&self) -> Vec<(Range<u64>, Protection)> {
         let mut parts = Vec::new();
         // A footprint gives pages other real protections than their mapping has.
-        if self.footprint().is_some()
-            || self.mapping_count() > MAX_MAPPINGS
-            || self.merged.runs > MAX_RUNS
-        {
+        if self.footprint().is_some() || !self.has_mappings_for_merging() {
             return parts;
         }
         for (pages, mapping) in self.iter().filter(|(_, mapping)| mapping.may_be_merged()) {

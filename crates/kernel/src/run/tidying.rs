@@ -21,6 +21,11 @@ impl Kernel {
         self.spaces.memory_here().mergeable_pages()
     }
 
+    /// Whether this real process can spare the real mappings of a few hundred more merged runs.
+    pub fn has_mappings_for_merging(&mut self) -> bool {
+        self.spaces.memory_here().has_mappings_for_merging()
+    }
+
     pub fn note_merged(&mut self, pages: Range<u64>) {
         self.spaces.memory_here().note_merged(pages);
     }

@@ -237,9 +237,9 @@ fn a_guest_holds_no_descriptor_that_the_simulator_has_inherited() {
     child.kill().and_then(|()| child.wait()).expect("it is killed");
     let is_ours = |file: &str| file.starts_with("/memfd:tidelock") || file.starts_with("pipe:");
     let others = files.iter().map(|file| file.to_string_lossy()).filter(|file| !is_ours(file));
-    // Those of parked pages and of spilled files, which have never had a name.
-    let (stores, inherited): (std::collections::BTreeSet<_>, _) =
-        others.partition(|file| file.contains("/#") && file.ends_with(" (deleted)"));
+    // Those of parked pages and of spilled files, which lost their hidden names at once.
+    let (stores, inherited): (std::collections::BTreeSet<_>, _) = others
+        .partition(|file| file.contains("/.tidelock-unfinished-") && file.ends_with(" (deleted)"));
     assert!(files.len() >= 5 && stores.len() == 2 && inherited.is_empty(), "{files:?}");
 }
 

@@ -11,8 +11,9 @@ use yasna::{ASN1Result, BERReader};
 
 use crate::{Member, locked};
 
-/// A certificate is due for renewal so long before its end, or for the last quarter of its life if that is shorter.
+/// A certificate is due for renewal so long before its end, or for the last half of its life if that is shorter.
 const NOTICE: Duration = Duration::from_hours(30 * 24);
+const CLOCK_ERROR: Duration = Duration::from_hours(24);
 const WARNING_INTERVAL: Duration = Duration::from_hours(24);
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 
@@ -42,7 +43,10 @@ impl Certificate {
 
     fn due(&self) -> SystemTime {
         let issued = UNIX_EPOCH + Duration::from_millis(self.serial);
-        self.expires - NOTICE.min(self.expires.duration_since(issued).unwrap_or_default() / 4)
+        // A serial number never goes back, so after one run with a wrong date it says nothing of the certificate's life.
+        let is_issue_known = issued <= SystemTime::now() + CLOCK_ERROR;
+        let life = self.expires.duration_since(issued).ok().filter(|_| is_issue_known);
+        self.expires - life.map_or(NOTICE, |life| NOTICE.min(life / 2))
     }
 
     pub fn for_status(&self) -> tidelock_dispatch::Certificate {
@@ -105,4 +109,18 @@ fn serial_and_end(certificate: &[u8]) -> ASN1Result<(u64, SystemTime)> {
         }
     })?;
     Ok((serial, end.into()))
+}
+
+#[test]
+fn a_weekly_renewal_misses_no_plan_of_some_weeks_whatever_its_serial_number() {
+    let is_due = |issued_day: i64, last_day: i64| {
+        let now_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let time_s = |day: i64| now_s.strict_add_signed(day * 86_400);
+        let member = Member { role: crate::Role::Worker, name: "spot".into() };
+        let expires = UNIX_EPOCH + Duration::from_secs(time_s(last_day));
+        Certificate { member, serial: time_s(issued_day) * 1000, expires }.is_due()
+    };
+    assert!(is_due(-14, 6) && !is_due(-7, 13));
+    assert!(is_due(-61, 29) && !is_due(-59, 31));
+    assert!(is_due(400, 29) && !is_due(400, 31));
 }

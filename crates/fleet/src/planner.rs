@@ -86,13 +86,19 @@ impl Enrolled {
         Self { member, lifetime_s: DEFAULT_LIFETIME.as_secs(), revoked: None, is_barred: false }
     }
 
-    /// Whether the plan at `path` can stay: it is neither revoked nor near its end.
-    fn may_keep(&self, path: &Path) -> bool {
-        let read = read_secret(path).and_then(|plan: Plan| plan.credentials.read_certificate());
-        match read {
-            Ok(certificate) => !certificate.is_due() && Some(certificate.serial) > self.revoked,
-            Err(error) => error.kind() != ErrorKind::NotFound,
-        }
+    /// Whether its `plan` can stay: it is neither revoked nor near its end.
+    fn may_keep(&self, plan: &Plan) -> bool {
+        let certificate = plan.credentials.read_certificate();
+        certificate.is_ok_and(|it| !it.is_due() && Some(it.serial) > self.revoked)
+    }
+}
+
+/// Returns `None` if there is no plan at `path`. One that can't be read could be neither renewed nor readdressed.
+fn stored_plan(path: &Path) -> io::Result<Option<Plan>> {
+    match read_secret(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(invalid(format_args!("{error}; or delete it, to have it written anew"))),
+        plan => plan.map(Some),
     }
 }
 
@@ -304,13 +310,11 @@ impl Founding {
     fn wanted_plans(&mut self, folder: &Path) -> io::Result<Vec<(PathBuf, Plan)>> {
         let path_of = |member: &Member| file_of(folder, member);
         let (mut wanted, mut readdressed) = (Vec::new(), Vec::new());
-        let outdated = |member: &Member| {
-            let plan = read_secret::<Plan>(&path_of(member)).ok()?;
-            (plan.keepers != self.keepers).then_some(plan)
-        };
+        let is_outdated = |plan: &Plan| plan.keepers != self.keepers;
         for client in self.clients.iter().filter(|client| !client.is_barred) {
-            if client.may_keep(&path_of(&client.member)) {
-                readdressed.extend(outdated(&client.member));
+            let plan = stored_plan(&path_of(&client.member))?;
+            if let Some(plan) = plan.filter(|plan| client.may_keep(plan)) {
+                readdressed.extend(Some(plan).filter(is_outdated));
             } else {
                 let lifetime = Duration::from_secs(client.lifetime_s);
                 wanted.push((client.member.clone(), Purpose::Client { lifetime }));
@@ -320,13 +324,11 @@ impl Founding {
         for (role, servers) in &servers {
             for server in servers {
                 let member = Member { role: *role, name: server.name.clone() };
-                let plan = outdated(&member);
                 let has_moved =
-                    *role == Role::Keeper && plan.iter().any(|it| !it.keepers.contains(server));
-                if has_moved || !path_of(&member).exists() {
-                    wanted.push((member, Purpose::Server(&server.address)));
-                } else {
-                    readdressed.extend(plan);
+                    |plan: &Plan| *role == Role::Keeper && !plan.keepers.contains(server);
+                match stored_plan(&path_of(&member))?.filter(|plan| !has_moved(plan)) {
+                    Some(plan) => readdressed.extend(Some(plan).filter(is_outdated)),
+                    None => wanted.push((member, Purpose::Server(&server.address))),
                 }
             }
         }
@@ -435,6 +437,25 @@ mod tests {
             );
             assert!(!folder.exists());
         }
+    }
+
+    #[test]
+    fn a_plan_that_cannot_be_read_is_named_before_anything_changes() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        write_plans(folder, &layout("x y z", "x y")).unwrap();
+        let authority = fs::read(folder.join(AUTHORITY_FILE)).unwrap();
+        let expect_refusal = |name: &str| {
+            let error = write_plans(folder, &layout("x y w", "")).unwrap_err().to_string();
+            assert!(error.contains(name), "{error}");
+            assert_eq!(fs::read(folder.join(AUTHORITY_FILE)).unwrap(), authority);
+            fs::remove_file(folder.join(name)).unwrap();
+        };
+        fs::set_permissions(folder.join("worker.json"), PermissionsExt::from_mode(0o644)).unwrap();
+        expect_refusal("worker.json");
+        fs::write(folder.join("shelf-s2.json"), "{").unwrap();
+        expect_refusal("shelf-s2.json");
+        assert_eq!(write_plans(folder, &layout("x y w", "")).unwrap().len(), 8);
     }
 
     #[test]

@@ -74,6 +74,8 @@ pub(super) struct Lane {
     pub ordered: usize,
     /// The runs that have had a turn and need another, each with the time since when. They come first.
     pub again: BTreeMap<RunName, Instant>,
+    /// Whether it lacked nothing when its sweep went dormant.
+    is_finished: bool,
     /// When it last got a job, by the dispatcher's count.
     pub turn: u64,
     /// When it last got a job, or was opened.
@@ -93,13 +95,29 @@ pub(super) enum LaneState {
 impl Lane {
     fn new(terms: Terms, state: LaneState) -> Self {
         let (seeds, runs, fresh, again) = Default::default();
-        Self { terms, seeds, runs, state, fresh, ordered: 0, again, turn: 0, moved: None }
+        Self {
+            terms,
+            seeds,
+            runs,
+            state,
+            fresh,
+            ordered: 0,
+            again,
+            is_finished: false,
+            turn: 0,
+            moved: None,
+        }
     }
 
     pub fn includes(&self, run: &RunName) -> bool {
         let range = self.seeds.get(self.seeds.partition_point(|&(_, last)| last < run.seed));
         run.branches.is_empty() && range.is_some_and(|&(first, _)| first <= run.seed)
             || self.runs.contains(run)
+    }
+
+    fn all_runs(&self) -> impl Iterator<Item = RunName> {
+        let seeds = self.seeds.iter().flat_map(|&(first, last)| first..=last);
+        seeds.map(RunName::from).chain(self.runs.iter().cloned())
     }
 
     pub fn queued(&self) -> usize {
@@ -175,9 +193,34 @@ impl Agenda {
         let is_done = |lane: &Lane| lane.state == LaneState::Open && lane.queued() == 0;
         let is_idle = !self.has_open_runs() && self.lanes.values().all(is_done);
         if is_idle {
-            self.forget();
+            self.sleep();
         }
         is_idle
+    }
+
+    /// Goes dormant, and remembers only which orders are finished.
+    pub fn sleep(&mut self) {
+        let finished = Vec::from_iter(self.lanes.keys().map(|&order| self.has_finished(order)));
+        self.forget();
+        for (lane, is_finished) in self.lanes.values_mut().zip(finished) {
+            lane.is_finished = is_finished;
+        }
+    }
+
+    /// Whether `order` wants nothing more of any run, or of the workers that have one.
+    pub fn has_finished(&self, order: OrderId) -> bool {
+        let Some(lane) = self.lanes.get(&order) else { return true };
+        if self.awake_since.is_none() {
+            return lane.is_finished;
+        }
+        // A postponed run is open by its history, since it leaves `postponed` before its pardon is in the ledger.
+        let is_done = |run: RunName| {
+            self.lack(order, &run).is_none()
+                && !self.fold.read(&run, |history| history.is_postponed() || history.is_waiting())
+        };
+        // The front of its queue most likely lacks something, which saves a walk through its finished runs.
+        let mut runs = lane.fresh.front().cloned().into_iter().chain(lane.all_runs());
+        !self.held.keys().any(|run| lane.includes(run)) && runs.all(is_done)
     }
 
     fn has_open_runs(&self) -> bool {
@@ -187,9 +230,8 @@ impl Agenda {
     /// Whether no order wants anything of any run. It stops at the first run that has no result.
     pub fn lacks_nothing(&self) -> bool {
         let is_done = |(&order, lane): (&OrderId, &Lane)| {
-            let seeds = lane.seeds.iter().flat_map(|&(first, last)| first..=last);
-            let others = lane.runs.iter().chain(&self.lost).cloned();
-            seeds.map(RunName::from).chain(others).all(|run| self.lack(order, &run).is_none())
+            let mut runs = lane.all_runs().chain(self.lost.iter().cloned());
+            runs.all(|run| self.lack(order, &run).is_none())
         };
         !self.has_open_runs() && self.lanes.iter().all(is_done)
     }
@@ -200,7 +242,7 @@ impl Agenda {
             Default::default();
         (self.ordered_runs, self.lost, self.waiting, self.postponed) = Default::default();
         for lane in self.lanes.values_mut() {
-            (lane.state, lane.runs, lane.fresh, lane.again) = Default::default();
+            (lane.state, lane.runs, lane.fresh, lane.again, lane.is_finished) = Default::default();
         }
     }
 
@@ -220,6 +262,7 @@ impl Agenda {
         let lane =
             self.lanes.entry(order.id).or_insert_with(|| Lane::new(order.terms.clone(), state));
         lane.terms = order.terms;
+        lane.is_finished = false;
         // An order's further runs are in another topic, and may be read before its seeds.
         if lane.seeds.is_empty() && !order.seeds.is_empty() {
             (lane.seeds, lane.state) = (order.seeds, state);

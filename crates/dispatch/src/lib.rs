@@ -43,6 +43,7 @@ use tokio::time::Instant;
 
 use self::agenda::{Agenda, LaneState, REPAIRS};
 use self::attendance::Attendance;
+pub use self::attendance::HEARTBEAT;
 pub use self::desk::Desk;
 pub use self::messages::{
     Allowed, Answer, Assignment, Call, Certificate, JobId, Obstacle, Profile, Report, Standing,
@@ -150,6 +151,9 @@ impl Dispatcher {
         if !self.is_withdrawn(sweep, order.id) {
             self.attendance.place(sweep, &order);
         }
+        if order.terms.is_hold {
+            return;
+        }
         let agenda = self.agenda(sweep);
         if repairs {
             agenda.repair_on(&order.terms, state);
@@ -179,7 +183,7 @@ impl Dispatcher {
         let agenda = self.agenda(sweep);
         let is_done = agenda.lacks_nothing();
         if is_done {
-            agenda.forget();
+            agenda.sleep();
         }
         is_done
     }
@@ -340,7 +344,9 @@ impl Dispatcher {
         self.find_overdue(now);
         self.survey_field(now);
         self.lagging = self.find_lagging(now);
-        self.pardons.extend(self.attendance.pass(elapsed.min(STALL)));
+        let is_finished =
+            |sweep, order| self.agendas.get(&sweep).is_none_or(|it| it.has_finished(order));
+        self.pardons.extend(self.attendance.pass(elapsed.min(STALL), is_finished));
         self.roster.forget_the_gone(now);
 
         let in_flight = self.leases.len() as u64;

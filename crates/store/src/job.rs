@@ -56,6 +56,9 @@ pub struct Terms {
     /// Whether its reruns may be [shared](crate::shared_reruns). An earlier release's submitter waits for every one.
     #[serde(default)]
     pub shares_reruns: bool,
+    /// Whether it asks nothing of workers, and only keeps the store from deletion while its submitter prepares.
+    #[serde(default)]
+    pub is_hold: bool,
 }
 
 /// The Tidelock that must make a sweep's runs.

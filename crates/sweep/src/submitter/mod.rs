@@ -6,6 +6,7 @@
 mod drawn_names;
 pub(crate) mod first_run;
 mod guided;
+mod hold;
 mod ordering;
 mod review;
 mod rollback;
@@ -23,6 +24,7 @@ use tracing::warn;
 
 pub use self::guided::Guide;
 use self::guided::More;
+use self::hold::Hold;
 use self::ordering::Crew;
 pub use self::ordering::{Inquiry, Placement, Workers};
 use crate::dispatch::{Desk, Scope, Standing};
@@ -49,6 +51,8 @@ pub struct Submitter {
     policy: Policy,
     crew: Crew,
     order: OrderId,
+    /// On a fleet, until the first order is placed.
+    hold: Option<Hold>,
     /// Adds to the bundle what the fleet's workers miss.
     local_runner: Runner,
     /// What a run of its own has taken, or zero.
@@ -140,8 +144,10 @@ impl Submitter {
     ) -> Result<Self> {
         local_runner.is_alone = true;
         local_runner.bundle.refresh().await?;
-        if matches!(workers, Workers::Fleet { .. }) {
+        let mut hold = None;
+        if let Workers::Fleet { keepers, placement } = &workers {
             local_runner.restore_lacking_inputs().await?;
+            hold = Some(Hold::place(sweep, keepers, placement, policy).await?);
         }
         local_runner.confirm_layers_and_families().await?;
         let mut receipt = sweep.receipt();
@@ -176,6 +182,7 @@ impl Submitter {
             policy,
             crew,
             order: OrderId::random(),
+            hold,
             local_runner,
             memory_bytes: 0,
             feed,
@@ -307,6 +314,7 @@ impl Submitter {
     /// Reads the ledger once more, for what has come late, such as a stalled worker's result. Only then
     /// is there a verdict.
     pub async fn settle(mut self) -> Result<Settled> {
+        self.release_store().await;
         self.feed.catch_up().await?;
         self.sweep.require_current().await?;
         if self.crew.is_fleet() {

@@ -15,11 +15,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use super::hold::heartbeat_for;
 use super::rollback::require_no_rollback;
 use super::{CHECK_PERIOD, Submitter, tolerate};
 use crate::builds::this_program;
 use crate::dispatch::Standing;
-use crate::job::{Build, Order, OrderId, Terms};
+use crate::job::{Build, Order, OrderId, Policy, Terms};
 use crate::local::Local;
 use crate::{Error, Result, RunName, Runner, Sweep};
 
@@ -107,19 +108,10 @@ impl Crew {
         }
     }
 
-    /// From now on keeps `order` standing, and no earlier one, if it is to end with its submitter.
+    /// From now on keeps `order` standing, and no earlier one.
     fn attend(&mut self, order: &Order, sweep: Hash) {
-        if let Self::Fleet(Fleet { keepers, heartbeat, .. }) = self
-            && order.terms.ends_with_submitter
-        {
-            let (keepers, id, terms) = (keepers.clone(), order.id, order.terms.clone());
-            *heartbeat = JoinSet::new();
-            heartbeat.spawn(async move {
-                loop {
-                    sleep(terms.policy.lease / 2).await;
-                    keepers.standing(sweep, id, &terms).await.ok();
-                }
-            });
+        if let Self::Fleet(Fleet { keepers, heartbeat, .. }) = self {
+            *heartbeat = heartbeat_for(keepers.clone(), sweep, order);
         }
     }
 
@@ -145,23 +137,33 @@ impl Crew {
     }
 }
 
+impl Placement {
+    /// The terms of an order for `sweep` of whose runs nothing is known yet.
+    pub(super) fn terms(self, sweep: &Sweep, policy: Policy) -> Terms {
+        Terms {
+            user: self.user,
+            policy,
+            build: Build { version: sweep.definition.version.clone(), binary: None },
+            has_checkers: sweep.definition.has_checkers(),
+            memory_bytes: 0,
+            job_runs: None,
+            priority: self.priority,
+            ends_with_submitter: self.ends_with_submitter,
+            shares_reruns: true,
+            is_hold: false,
+        }
+    }
+}
+
 impl Submitter {
     pub(super) fn terms(&self, job_runs: Option<usize>) -> Terms {
-        let (Placement { user, priority, ends_with_submitter }, binary) = match &self.crew {
+        let (placement, binary) = match &self.crew {
             Crew::Here(_) => Default::default(),
             Crew::Fleet(fleet) => (fleet.placement.clone(), fleet.binary),
         };
-        Terms {
-            user,
-            policy: self.policy,
-            build: Build { version: self.sweep.definition.version.clone(), binary },
-            has_checkers: self.sweep.definition.has_checkers(),
-            memory_bytes: self.memory_bytes,
-            job_runs,
-            priority,
-            ends_with_submitter,
-            shares_reruns: true,
-        }
+        let mut terms = placement.terms(&self.sweep, self.policy);
+        terms.build.binary = binary;
+        Terms { memory_bytes: self.memory_bytes, job_runs, ..terms }
     }
 
     /// Places a new order. A fleet gets one even if nothing is outstanding, since that also tells it on
@@ -193,7 +195,9 @@ impl Submitter {
         self.crew.attend(&order, sweep);
         // A run that a hunt still owes may be one that hangs, and must then hold up no other.
         let additions = self.additions(&runs, self.asked.is_none().then_some(1));
-        self.send([order].into_iter().chain(additions).collect()).await
+        self.send([order].into_iter().chain(additions).collect()).await?;
+        self.release_store().await;
+        Ok(())
     }
 
     /// Tells a fleet how to make the `first` run again, before that can be lost. It takes an order, which is

@@ -98,6 +98,7 @@ fn terms(user: &str) -> Terms {
         priority: 0,
         ends_with_submitter: false,
         shares_reruns: true,
+        is_hold: false,
     }
 }
 

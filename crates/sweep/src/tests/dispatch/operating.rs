@@ -1,5 +1,7 @@
 //! Priorities, orders that end with their submitters, and what an operator and a hunt are told.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 const LONG: Model = Model { run_time: |_, _| 100 * SECOND, spread: 0.0, ..PLAIN };
@@ -49,6 +51,30 @@ async fn an_order_ends_with_its_submitter_and_not_with_a_keeper() {
     fleet.replace_keeper();
     sleep(2 * LEASE).await;
     assert_eq!(fleet.running(), [("ann".into(), 2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_lacks_nothing_is_withdrawn_once_its_submitter_is_silent() {
+    let fleet = Fleet::new(LONG, 2).await;
+    let standing = async || {
+        let catalog = fleet.ledger.catalog().await.unwrap();
+        BTreeSet::from_iter(catalog.standing().map(|(_, order)| order.user.clone()))
+    };
+    let users = |users: &[&str]| BTreeSet::from_iter(users.iter().map(|user| user.to_string()));
+    let attended = fleet.order_on(terms("attended"), 0).await;
+    fleet.order_on(terms("detached"), 1).await;
+    fleet.order_on(Terms { has_checkers: true, ..terms("refused") }, 1).await;
+    for second in 0..150 {
+        if second == 90 {
+            assert_eq!(standing().await, users(&["attended", "detached", "refused"]));
+        }
+        sleep(SECOND).await;
+        fleet.office.borrow().standing(sweep("attended"), attended, &terms("attended"));
+    }
+    assert_eq!(standing().await, users(&["attended", "refused"]));
+    fleet.replace_keeper();
+    sleep(30 * SECOND).await;
+    assert_eq!(standing().await, users(&["refused"]));
 }
 
 #[tokio::test(start_paused = true)]

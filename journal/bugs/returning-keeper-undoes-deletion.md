@@ -13,6 +13,6 @@ The numbers go among the store's uses, so the format is the same. A deletion of 
 **What was rejected.** To keep the flag in a file mends only the crash. To go by whether the note comes before the deletion in the other journal loses data:
 a keeper that lags may merge an old deletion after the note, and then pass it on as the later word.
 
-**What is left.** If a deletion was made during a skipping, all keepers go back to before it with no further skipping, the store is used anew, and a newer backup then takes part in a founding, that deletion stands.
+**What is left.** If a deletion was made during a skipping, all keepers go back to before it with no further skipping, the store is used anew, and a newer backup then takes part in a founding, that deletion stands. [A later rule](old-deletion-takes-new-results.md) ended that.
 
 **Tests.** The last two of `deletion/skipped.rs`. A limit on the size of files stops the keeper between two pages.

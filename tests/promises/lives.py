@@ -146,8 +146,13 @@ class LifeFaults(ContentFaults):
             fill_twin()
             self.doom(store, not_before=began + RETENTION_S)
             patterns = [f"--keep={pattern}" for pattern in KEPT]
-            self.step("set the retention", "fleet", "retention", self.fleet.plan, f"--delete-after={RETENTION_S}s", *patterns)
-            self.insist("the retention", lambda: self.users.witness.wait_for_deletion(store[0], 6 * RETENTION_S))
+
+            def set_and_wait() -> bool | None:
+                """A restore of the keepers suspends the retention until it is set again."""
+                self.step("set the retention", "fleet", "retention", self.fleet.plan, f"--delete-after={RETENTION_S}s", *patterns)
+                return self.users.witness.wait_for_deletion(store[0], 6 * RETENTION_S)
+
+            self.insist("the retention", set_and_wait)
             self.step("set the retention", "fleet", "retention", self.fleet.plan, "--off")
 
     @contextlib.contextmanager

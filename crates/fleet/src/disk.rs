@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{Access, Advice, access, fadvise, statvfs};
+use rustix::fs::{Access, Advice, FsWord, access, fadvise, fstatfs, statvfs};
 use rustix::io::Errno;
 use tidelock_ledger::{Id, blocking};
 use tokio::sync::watch;
@@ -24,6 +24,8 @@ const HANG: Duration = Duration::from_secs(10);
 pub const HUNG: &str = "a write hangs";
 /// More files than a server makes at once.
 const SPARE_INODES: u64 = 100;
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+const RAMFS_MAGIC: FsWord = 0x8584_58f6;
 
 pub struct Disk {
     folder: PathBuf,
@@ -98,6 +100,16 @@ impl Disk {
             }
         }
     }
+}
+
+/// Refuses a server's `folder` that would not outlast a reboot.
+pub fn require_lasting(folder: &File) -> io::Result<()> {
+    if [TMPFS_MAGIC, RAMFS_MAGIC].contains(&fstatfs(folder)?.f_type) {
+        return Err(tidelock_untrusted::invalid(
+            "its file system is in memory, so a power cut would lose confirmed runs; use a folder on a disk",
+        ));
+    }
+    Ok(())
 }
 
 /// Has the next read of `file` come from its disk. Linux's cache may hold bytes that have rotted there.

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{BlobCopy, DeletionOrder};
-use crate::{Body, DamagedFact, Fact, Hash, Id, Naming, Order, Retention, SkippedJournal};
+use crate::{BlobCopy, DeletionOrder, Note};
+use crate::{Body, DamagedFact, Fact, Hash, Id, Naming, Order, Retentions, SkippedJournal};
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -21,7 +21,10 @@ pub struct Catalog {
     retired: BTreeSet<String>,
     /// With the names that they had.
     deleted: BTreeMap<Hash, String>,
-    retention: Retention,
+    retentions: Retentions,
+    /// In the order in which they were read.
+    pub(crate) foundings: Vec<u64>,
+    pub(crate) overruled: BTreeSet<u64>,
     pub(crate) damage: Vec<DamagedFact>,
 }
 
@@ -50,7 +53,11 @@ impl Catalog {
             (Some(sweep), Body::StoreDeleted(deletion)) => {
                 self.deleted.insert(sweep, deletion.name.clone());
             }
-            (None, Body::Retention(retention)) => self.retention.merge(retention),
+            (None, &Body::Note(Note::Founded { founding })) => self.foundings.push(founding),
+            (None, &Body::Note(Note::Overruled { deletion })) => {
+                self.overruled.insert(deletion);
+            }
+            (None, Body::Retention(_) | Body::Note(_)) => self.retentions.apply(fact),
             _ => {}
         }
     }
@@ -94,8 +101,8 @@ impl Catalog {
         self.deleted.values().filter(|deleted| *deleted == name).count() as u64
     }
 
-    pub fn retention(&self) -> &Retention {
-        &self.retention
+    pub fn retentions(&self) -> &Retentions {
+        &self.retentions
     }
 
     /// A name that the sweep has asked for.

@@ -77,6 +77,25 @@ impl BlobCopy {
     }
 }
 
+/// The start of the id of each copy that one fleet writes to a bucket. Nothing keeps two fleets from being given one
+/// bucket, and equal sweeps have equal blobs, so only this tells whose a copy is.
+#[derive(Clone, Copy)]
+pub struct CopyMark([u8; 6]);
+
+impl CopyMark {
+    pub fn of_fleet(fleet: &str) -> Self {
+        Self(*blake3::hash(fleet.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+
+    pub fn put_on(self, copy: &mut BlobCopy) {
+        copy.id.0[..self.0.len()].copy_from_slice(&self.0);
+    }
+
+    pub fn is_on(self, copy: &BlobCopy) -> bool {
+        copy.id.0.starts_with(&self.0)
+    }
+}
+
 /// Why a copy is to be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Reason {

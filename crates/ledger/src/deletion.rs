@@ -1,16 +1,18 @@
-//! The facts by which a fleet's stores end.
+//! The facts by which a fleet's stores end, and the rule for a deletion that comes from another ledger.
 //!
 //! A [`Deletion`] *absorbs* the other facts of its sweep: a ledger that has it takes no more of them, shows none, and
-//! may drop those that it has. So two ledgers still merge to the same whatever the order, and no backup or receipt
-//! brings back a part of a store. The deletion itself is kept for good.
+//! may drop those that it has. So no backup or receipt brings back a part of a store.
+//!
+//! Keepers may go back to before a deletion, and users may then use that store again. So a deletion names all that it
+//! is later than: the store's uses, and the [foundings](crate::note) that had begun. A ledger that has a use which is
+//! neither named nor from such a founding [objects](Deletion::objection), and the store is kept.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::id::binary;
-use crate::{Body, Fact, Hash, Id, Order};
+use crate::{Body, Catalog, Fact, Hash, Id, Note, Order, number_of};
 
 /// The sweep is gone for good, and its name is free.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,59 +22,149 @@ pub struct Deletion {
     pub by: Option<String>,
     /// Unix time by a keeper's clock.
     pub at_ms: u64,
-    /// The [uses](Fact::use_of_store) that the store had had. A ledger that has gone back may have got others since.
-    /// While a keeper's journal is skipped, a number for each skipping is among them.
+    /// The [uses](Fact::use_of_store) that the store had had, in order.
     pub uses: Vec<u64>,
+    /// It is empty if a keeper of 0.11.0 has committed the deletion.
+    #[serde(skip)]
+    pub past: Past,
+}
+
+/// The foundings that a deletion is later than, as far as they can matter.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    foundings: BTreeSet<u64>,
+    /// All that were [on backups](Note::Restored).
+    restores: BTreeSet<u64>,
+}
+
+/// The fold of one store's entry: each of its uses, with the foundings in which keepers have noted it.
+#[derive(Clone, Debug, Default)]
+pub struct Uses(BTreeMap<u64, BTreeSet<u64>>);
+
+/// Why a ledger doesn't take another's deletion. The later ones have the better grounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Objection {
+    /// The deletion doesn't name a use of which no keeper has noted the founding.
+    UnnotedUse,
+    /// The retention made the deletion, and has been set anew after a restore that this doesn't know.
+    NewRetention,
+    /// The store was used in a founding that the deletion doesn't know.
+    NewUse,
+    /// The deletion was made in a copy of this fleet, as in a drill.
+    MadeInCopy,
+}
+
+impl Uses {
+    pub fn apply(&mut self, fact: &Fact) {
+        if let Body::Note(Note::Used { number, founding }) = fact.body {
+            self.0.entry(number).or_default().insert(founding);
+        } else if let Some(number) = fact.use_of_store() {
+            self.0.entry(number).or_default();
+        }
+    }
+
+    fn unlisted_in(&self, deletion: &Deletion) -> impl Iterator<Item = &BTreeSet<u64>> {
+        let listed = BTreeSet::from_iter(&deletion.uses);
+        self.0.iter().filter(move |(number, _)| !listed.contains(number)).map(|(_, noted)| noted)
+    }
 }
 
 impl Deletion {
-    /// A deletion lists only the least so many uses, so that it is never a large fact.
+    /// A deletion lists only so many uses, so that it is never a large fact. Their foundings stand for the rest.
     pub const MAX_USES: usize = 10_000;
+    /// A deletion also names so many of the latest foundings, of which a skipped journal may have more uses.
+    const LATEST_FOUNDINGS: usize = 8;
 
-    /// Whether the store had had all of `uses` when it was deleted, as far as the list can tell.
-    pub fn knew_all(&self, uses: &BTreeSet<u64>) -> bool {
-        let listed = BTreeSet::from_iter(&self.uses);
-        let last = self.uses.get(Self::MAX_USES - 1).copied().unwrap_or(u64::MAX);
-        uses.range(..=last).all(|used| listed.contains(used))
+    /// A deletion of a store with these `uses`, from a ledger of which `fleet` has the facts about the whole fleet.
+    pub fn new(name: String, by: Option<String>, at_ms: u64, uses: &Uses, fleet: &Catalog) -> Self {
+        let mut listed = Vec::from_iter(&uses.0);
+        listed.sort_by_key(|(_, noted)| !noted.is_empty());
+        let listed = BTreeSet::from_iter(listed.iter().take(Self::MAX_USES).map(|(it, _)| **it));
+        let latest = fleet.foundings.iter().rev().take(Self::LATEST_FOUNDINGS);
+        let foundings = BTreeSet::from_iter(uses.0.values().flatten().chain(latest).copied());
+        let past = Past { foundings, restores: fleet.retentions().restores.clone() };
+        Self { name, by, at_ms, uses: listed.into_iter().collect(), past }
+    }
+
+    /// Judges a deletion in another keeper's journal, for a ledger in which the store has these `uses`.
+    pub fn objection(&self, uses: &Uses, fleet: &Catalog) -> Option<Objection> {
+        if !fleet.overruled.is_empty() && fleet.overruled.contains(&self.number()) {
+            return Some(Objection::NewUse);
+        }
+        let of_use = |noted: &BTreeSet<u64>| {
+            if noted.is_empty() {
+                return Some(Objection::UnnotedUse);
+            }
+            (!noted.is_subset(&self.past.foundings)).then_some(Objection::NewUse)
+        };
+        let is_set_anew =
+            self.by.is_none() && fleet.retentions().is_set_after_other_than(&self.past.restores);
+        let of_uses = uses.unlisted_in(self).filter_map(of_use);
+        of_uses.chain(is_set_anew.then_some(Objection::NewRetention)).max()
+    }
+
+    /// The same for a deletion in a receipt, which is offered to the cluster `founding`.
+    ///
+    /// A receipt may be from a copy of the fleet, whose past has not ended here. A cluster loses no fact while it runs,
+    /// so one that lacks a deletion from its own time is such an original. So is one that has had only some of the
+    /// deletion's restores, and none of its own.
+    pub fn objection_to_receipt(
+        &self,
+        uses: &Uses,
+        fleet: &Catalog,
+        founding: u64,
+    ) -> Option<Objection> {
+        let (ours, theirs) = (&fleet.retentions().restores, &self.past.restores);
+        if self.past.foundings.contains(&founding) || ours.is_subset(theirs) && ours != theirs {
+            return Some(Objection::MadeInCopy);
+        }
+        let lacks_use = self.uses.len() < Self::MAX_USES && uses.unlisted_in(self).next().is_some();
+        self.objection(uses, fleet).or(lacks_use.then_some(Objection::NewUse))
+    }
+
+    /// Returns the note that overrules this deletion, which the ledger has, if the `receipts` for its store's entry show
+    /// a later use. Clients keep receipts for good, and so have many for uses that a rollback lost before the deletion.
+    /// So here the order's own date must agree.
+    pub fn overruling_by(&self, receipts: &[Fact]) -> Option<Fact> {
+        let mut uses = Uses::default();
+        for fact in receipts {
+            uses.apply(fact);
+        }
+        let is_later =
+            |fact: &&Fact| matches!(&fact.body, Body::Order(order) if order.placed_ms > self.at_ms);
+        let later =
+            BTreeSet::from_iter(receipts.iter().filter(is_later).flat_map(Fact::use_of_store));
+        uses.0.retain(|number, _| later.contains(number));
+        let is_overruled = self.objection(&uses, &Catalog::default()) == Some(Objection::NewUse);
+        is_overruled.then(|| Note::Overruled { deletion: self.number() }.of_fleet())
+    }
+
+    fn number(&self) -> u64 {
+        number_of(Hash::of(&postcard::to_allocvec(self).expect("it is plain data")))
+    }
+}
+
+impl Objection {
+    /// Whether a keeper that joins a cluster has its voters drop the deletion, for which they must all leave it. Its
+    /// journal has these `uses` of the store. An unnoted one is from before the upgrade, and older voters drop nothing.
+    pub fn stops_cluster(self, uses: &Uses) -> bool {
+        self != Self::UnnotedUse && !uses.0.is_empty()
+    }
+}
+
+impl std::fmt::Display for Objection {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(match self {
+            Self::UnnotedUse | Self::NewUse => "the store has been used again",
+            Self::NewRetention => "the retention has been set again",
+            Self::MadeInCopy => "it was made in a copy of this fleet",
+        })
     }
 }
 
 /// An input that a deleted sweep has named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Released(#[serde(with = "binary")] pub Hash);
-
-/// Which stores the keepers delete unasked. The default deletes none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Retention {
-    /// One more than that of the retention that it replaces.
-    pub version: u64,
-    /// A store is deleted once it has had no order and no result for so long.
-    pub delete_after: Option<Duration>,
-    /// A store is kept all the same if its name matches one of these patterns.
-    pub kept: Vec<String>,
-}
-
-impl Retention {
-    /// Whether this keeps every store that `other` keeps.
-    pub fn keeps_all_of(&self, other: &Self) -> bool {
-        let Some(after) = self.delete_after else { return true };
-        other.delete_after.is_some_and(|theirs| theirs <= after)
-            && other.kept.iter().all(|pattern| self.kept.contains(pattern))
-    }
-
-    /// The later version wins. Two of one version, from ledgers that were apart, keep what either keeps.
-    pub(crate) fn merge(&mut self, other: &Self) {
-        if other.version > self.version {
-            *self = other.clone();
-        } else if other.version == self.version {
-            let both = self.delete_after.zip(other.delete_after);
-            self.delete_after = both.map(|(ours, theirs)| ours.max(theirs));
-            self.kept.extend_from_slice(&other.kept);
-        }
-        self.kept.sort();
-        self.kept.dedup();
-    }
-}
 
 impl Fact {
     /// Returns the sweep whose deletion absorbs this fact.

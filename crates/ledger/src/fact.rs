@@ -4,12 +4,16 @@
 //! other change to these types needs a new [`FORMAT`] and a way to read the old one. Format 2 is only
 //! for a result that has [`Tested`] something, which then follows the fact as format 1 has it. Format 3 is
 //! only for one with measures, which follow that in turn.
+//!
+//! Every release ignores the bytes after a fact of format 1, and keepers store and pass them on. So what keepers of
+//! 0.11.0 must be able to hold beside newer ones goes there, as an *addendum*: a deletion's past, a retention's succession,
+//! and a [`Note`], which follows a withdrawal of no orders.
 
 use serde::{Deserialize, Serialize};
 
 use crate::id::{binary, optional};
 use crate::{Attempt, Blob, BlobCopy, Error, Event, Hash, Id, Reason, Result, RunId, Tested};
-use crate::{Deletion, Released, Retention, Subject};
+use crate::{Deletion, Note, Past, Released, Retention, Subject};
 
 pub const FORMAT: u8 = 3;
 const TESTED_FORMAT: u8 = 2;
@@ -116,6 +120,9 @@ pub enum Body {
         inputs: Vec<Released>,
     },
     Retention(Retention),
+    /// It is encoded as an addendum, so a new variant goes before this one.
+    #[serde(skip)]
+    Note(Note),
 }
 
 /// The fleet no longer admits the certificates of the client `name` whose serial numbers are at most `serial`.
@@ -186,6 +193,8 @@ pub enum Topic {
     Entry(#[serde(with = "binary")] Hash),
     /// The namings and the deletions of the sweeps whose name has this hash.
     Name(#[serde(with = "binary")] Hash),
+    /// The settings of the retention.
+    Retentions,
 }
 
 impl Topic {
@@ -195,7 +204,7 @@ impl Topic {
 
     /// Whether it repeats facts of the catalog, so that a client needn't read all of that.
     pub fn is_excerpt(self) -> bool {
-        matches!(self, Self::Fleet | Self::Entry(_) | Self::Name(_))
+        matches!(self, Self::Fleet | Self::Entry(_) | Self::Name(_) | Self::Retentions)
     }
 }
 
@@ -215,7 +224,8 @@ impl Fact {
             (_, Body::StoreDeleted(_) | Body::StoreCleared { .. }) => Topic::Deletions,
             (_, Body::Retention(_)) => Topic::Fleet,
             (Some(sweep), Body::Order(Order { runs: Runs::Chosen(_), .. })) => Topic::Runs(sweep),
-            (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
+            (None, _)
+            | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. } | Body::Note(_)) => {
                 Topic::Catalog
             }
             (Some(sweep), Body::Inputs { .. } | Body::Offered { .. }) => Topic::Inputs(sweep),
@@ -233,7 +243,8 @@ impl Fact {
         };
         let is_listed = own == Topic::Catalog || name.is_some();
         let entry = is_listed.then(|| self.sweep.map_or(Topic::Fleet, Topic::Entry));
-        [own].into_iter().chain(entry).chain(name)
+        let setting = matches!(self.body, Body::Retention(_)).then_some(Topic::Retentions);
+        [own].into_iter().chain(entry).chain(name).chain(setting)
     }
 
     /// Whether it is one of the facts that an ordinary run leaves, which are nearly all of a ledger. The others
@@ -283,6 +294,17 @@ impl Fact {
             {
                 postcard::to_extend(&(self, &ran.tested), vec![TESTED_FORMAT])
             }
+            Body::StoreDeleted(Deletion { past, .. }) if *past != Past::default() => {
+                postcard::to_extend(&(self, past), vec![FIRST_FORMAT])
+            }
+            Body::Retention(Retention { succession: Some(succession), .. }) => {
+                postcard::to_extend(&(self, succession), vec![FIRST_FORMAT])
+            }
+            Body::Note(note) => {
+                let inert =
+                    Self { sweep: self.sweep, body: Body::Withdrawn { orders: Vec::new() } };
+                postcard::to_extend(&(inert, note), vec![FIRST_FORMAT])
+            }
             _ => postcard::to_extend(self, vec![FIRST_FORMAT]),
         };
         encoded.expect("a fact is plain data")
@@ -297,7 +319,14 @@ impl Fact {
     /// Twice as quick, for bytes that came from `encode` and whose checksum has been checked.
     pub fn decode_checksummed(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {
-            Some((&FIRST_FORMAT, rest)) => postcard::from_bytes(rest).map_err(|_| unknown()),
+            Some((&FIRST_FORMAT, rest)) => {
+                let (mut fact, addendum): (Self, _) =
+                    postcard::take_from_bytes(rest).map_err(|_| unknown())?;
+                if !addendum.is_empty() {
+                    fact.body.take_in(addendum);
+                }
+                Ok(fact)
+            }
             Some((&format @ (TESTED_FORMAT | FORMAT), rest)) => {
                 let ((mut fact, tested), rest): ((Self, _), _) =
                     postcard::take_from_bytes(rest).map_err(|_| unknown())?;
@@ -327,6 +356,24 @@ impl Fact {
         let records =
             crate::frame::records_of(frame).ok_or_else(|| Error::Damaged(place.into()))?;
         records.into_iter().map(Self::decode_checksummed).collect()
+    }
+}
+
+impl Body {
+    /// An `addendum` that this version doesn't know is ignored, as earlier versions ignore all.
+    fn take_in(&mut self, addendum: &[u8]) {
+        match self {
+            Self::StoreDeleted(deletion) => {
+                deletion.past = postcard::from_bytes(addendum).unwrap_or_default();
+            }
+            Self::Retention(setting) => setting.succession = postcard::from_bytes(addendum).ok(),
+            Self::Withdrawn { orders } if orders.is_empty() => {
+                if let Ok(note) = postcard::from_bytes(addendum) {
+                    *self = Self::Note(note);
+                }
+            }
+            _ => {}
+        }
     }
 }
 

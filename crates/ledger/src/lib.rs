@@ -23,7 +23,9 @@ mod id;
 mod journal;
 mod ledger;
 mod memory;
+mod note;
 mod reading;
+mod retention;
 mod run;
 mod shelves;
 mod subject;
@@ -33,8 +35,8 @@ mod values;
 
 pub use catalog::Catalog;
 pub use content::{ByteStream, Content, checked, collect};
-pub use copy::{Blob, BlobCopy, Held, Reason};
-pub use deletion::{Deletion, Released, Retention};
+pub use copy::{Blob, BlobCopy, CopyMark, Held, Reason};
+pub use deletion::{Deletion, Objection, Past, Released, Uses};
 pub use fact::{
     Body, FORMAT, Fact, MAX_FACT_BYTES, Naming, Order, Revocation, Runs, SkippedJournal, Topic,
 };
@@ -44,7 +46,9 @@ pub use id::Id;
 pub use journal::{Chunk, Draft, Journal, Salvage};
 pub use ledger::{Cursor, Ledger, Page};
 pub use memory::{MemoryLedger, MemoryShelves};
+pub use note::{Note, number_of};
 pub use reading::{Reading, read_stored};
+pub use retention::{Retention, Retentions, Succession};
 pub use run::{Attempt, AttemptId, Event, Moment, Outcome, Ran, RunId, Tested};
 pub use shelves::Shelves;
 pub use subject::Subject;

@@ -134,7 +134,13 @@ pub async fn named(store: &Store) -> Result<Option<(Hash, Naming)>> {
     }
 }
 
-pub(crate) fn name_with_id(name: &str, id: Hash) -> String {
+/// Whether a store's name on a fleet may have that `letter`.
+pub fn is_letter_of_name(letter: char) -> bool {
+    letter.is_alphanumeric() || "._-/".contains(letter)
+}
+
+/// How a sweep is known while its name is split.
+pub fn name_with_id(name: &str, id: Hash) -> String {
     format!("{name}@{:.ID_DIGITS$}", id.to_string())
 }
 

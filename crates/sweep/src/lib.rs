@@ -56,13 +56,13 @@ pub use submitter::{Guide, Inquiry, Placement, Settled, Submitter, Workers};
 pub use tidelock_dispatch::backpressure::{Activity, Bottleneck};
 pub use tidelock_engine::machine::cpu_of_family;
 pub use tidelock_runner::PackMode;
-#[cfg(feature = "fleet")]
-pub use tidelock_store::bucket_as_shelf;
 pub use tidelock_store::{
     Audit, Auditor, Build, Collected, CopiedInputs, Definition, Error, ExpiredRun, History,
     InputRequest, Job, Layers, MAX_LEASE, Order, OrderId, Policy, Result, RunName, RunResult,
     Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build, receipts_folder,
 };
+#[cfg(feature = "fleet")]
+pub use tidelock_store::{bucket_as_shelf, is_letter_of_name};
 pub use worker::{Executor, Line, Stay, Worker};
 pub use workplace::Workplace;
 

@@ -90,6 +90,35 @@ fn a_store_with_a_standing_order_is_listed_so_and_deleted_only_with_cancel() {
 }
 
 #[test]
+fn a_store_is_held_while_its_submitter_makes_the_first_run() {
+    let fleet = Fleet::plan(bench(), 1, 2).started();
+    let [began, gate] = [".tidelock-began", ".tidelock-gate"].map(|name| fleet.bench.path(name));
+    let wait =
+        format!("touch {}; until [ -e {} ]; do sleep 0.1; done", began.display(), gate.display());
+    let scenario = fs::read_to_string(fleet.bench.path("scenario/s.yaml")).unwrap();
+    let checks = format!("\nchecks: [{{ run: [sh, -c, '{wait}'], timeout: 20 min }}]\n");
+    fleet.bench.write("scenario/s.yaml", scenario + &checks);
+    let words = format!("sweep scenario/s.yaml --store job --seeds 1 --fleet {OWNER}");
+    let mut command = fleet.bench.command(words.split(' '));
+    let submitter = std::thread::spawn(move || execute(&mut command));
+    eventually("the first run is being checked", || began.exists() || submitter.is_finished());
+    let refusal = fleet_command(&fleet, "delete", "job");
+    fs::write(gate, "").unwrap();
+    refusal.expect(2).says("--cancel");
+    submitter.join().unwrap().expect(0);
+    fleet_command(&fleet, "delete", "job").expect(0);
+}
+
+#[test]
+fn a_detached_sweep_that_is_finished_needs_no_cancel() {
+    let fleet = with_worker(bench());
+    sweep(&fleet, "job", "1..4 --detach");
+    eventually("its order is withdrawn", || stores(&fleet)[0]["standing_orders"] == 0);
+    assert_eq!(by_seed(&fleet.as_reader("results job --json").expect(0)).len(), 4);
+    fleet_command(&fleet, "delete", "job").expect(0);
+}
+
+#[test]
 fn the_retention_deletes_only_stores_that_are_old_idle_and_not_excepted() {
     let fleet = Fleet::plan(bench(), 1, 2).started();
     let user = User::new(&fleet);
@@ -102,10 +131,9 @@ fn the_retention_deletes_only_stores_that_are_old_idle_and_not_excepted() {
     fleet_command(&fleet, "retention", "--delete-after 90d").expect(0).says("for 90d");
     eventually("the audit has read all", || stores(&fleet).iter().all(|it| it["results"].is_u64()));
     let (listed, days_90) = (stores(&fleet), Duration::from_hours(90 * 24).as_millis() as u64);
-    assert_eq!(
-        listed[0]["deleted_from_ms"],
-        listed[0]["last_order_ms"].as_u64().unwrap() + days_90
-    );
+    let idle_since_ms = listed[0]["deleted_from_ms"].as_u64().unwrap() - days_90;
+    let last_order_ms = listed[0]["last_order_ms"].as_u64().unwrap();
+    assert!((last_order_ms..=tidelock_store::unix_time_ms()).contains(&idle_since_ms));
     assert!(listed.len() == 3 && listed[1]["deleted_from_ms"].is_null());
 
     fleet_command(&fleet, "retention", "--delete-after 1ms --keep release-*").expect(0);

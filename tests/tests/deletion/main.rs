@@ -3,6 +3,7 @@
 mod commands;
 mod oracle;
 mod receipts;
+mod retention;
 mod skipped;
 mod strays;
 mod user;

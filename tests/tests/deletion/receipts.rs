@@ -69,6 +69,34 @@ fn nor_does_it_delete_a_store_that_has_been_started_or_used_since() {
 }
 
 #[test]
+fn receipts_for_later_results_overrule_the_deletion_in_a_backup_and_earlier_ones_do_not() {
+    let mut fleet = started();
+    let [earlier, deleter, later] = [(); 3].map(|()| User::new(&fleet));
+    let [mut used, unused] = ["used", "unused"].map(|name| deleter.start(name, &[name]));
+    fleet.back_up(KEEPER, "old");
+    fleet.start(KEEPER);
+    earlier.use_again(&unused).unwrap();
+    block_on(earlier.ledger.catalog_of(unused.id)).unwrap();
+    go_back(&mut fleet);
+    [&used, &unused].into_iter().for_each(|store| deleter.delete(store));
+    fleet.back_up(KEEPER, "late");
+
+    // The wrong backup is restored, and the mistake shows only after the store has been used.
+    let shelves = [0, 1].map(Node::Shelf);
+    shelves.into_iter().for_each(|shelf| fleet.wipe(shelf));
+    go_back(&mut fleet);
+    shelves.into_iter().for_each(|shelf| fleet.start(shelf));
+    later.use_again(&used).unwrap();
+    later.finish(&mut used, 0..5);
+    block_on(later.ledger.catalog_of(used.id)).unwrap();
+    fleet.restore(KEEPER, "late");
+    fleet.start(KEEPER);
+    for user in [&later, &earlier, &deleter, &User::new(&fleet)] {
+        assert!(user.finds(&used) && !user.finds(&unused));
+    }
+}
+
+#[test]
 fn the_shelves_keep_a_deleted_store_away_though_its_deleter_never_calls_again() {
     let mut fleet = started();
     let user = User::new(&fleet);
@@ -89,21 +117,81 @@ fn the_shelves_keep_a_deleted_store_away_though_its_deleter_never_calls_again() 
 }
 
 #[test]
+fn no_client_is_shown_any_of_many_deleted_stores() {
+    let mut fleet = started();
+    let user = User::new(&fleet);
+    let doomed =
+        Vec::from_iter((0..150).map(|number| user.start(&format!("job-{number}"), &[]).id));
+    fleet.back_up(KEEPER, "old");
+    let receipts = fleet.local.disk(Node::Shelf(0)).join("receipts/receipts");
+    block_on(audit::delete(&user.client, "job-0", &doomed[..1], false)).unwrap();
+    block_on(user.client.call::<_, ()>(
+        "/stores/delete",
+        &(&doomed, false),
+        Duration::from_mins(5),
+    ))
+    .unwrap();
+    eventually("a shelf has heard of all", || {
+        let files = fleet.bench.files(&receipts.to_string_lossy());
+        let bytes = Vec::from_iter(files.iter().flat_map(|file| std::fs::read(file).unwrap()));
+        (0..150)
+            .map(|number| format!("job-{number}\x01"))
+            .all(|name| bytes.windows(name.len()).any(|text| text == name.as_bytes()))
+    });
+
+    go_back(&mut fleet);
+    eventually("the shelf has begun", || fleet.log(KEEPER).contains("receipts have restored"));
+    assert_eq!(names(&fleet), [""; 0]);
+    assert!(fleet.log(KEEPER).matches("receipts have restored").count() <= 2);
+}
+
+#[test]
+fn a_deletion_in_a_drill_does_not_reach_the_original() {
+    let mut fleet = started();
+    let (user, operator) = (User::new(&fleet), User::new(&fleet));
+    let mut store = user.start("store", &[]);
+    user.finish(&mut store, 0..3);
+    let servers = Vec::from_iter(fleet.local.servers());
+    let disks = Vec::from_iter(servers.iter().map(|&server| fleet.local.disk(server)));
+    for (&server, disk) in servers.iter().zip(&disks) {
+        fleet.kill(server);
+        fleet.back_up(server, "drill");
+        std::fs::rename(disk, disk.with_extension("original")).unwrap();
+        fleet.restore(server, "drill");
+    }
+    servers.iter().for_each(|&server| fleet.start(server));
+    operator.delete(&store);
+
+    for (&server, disk) in servers.iter().zip(&disks) {
+        fleet.wipe(server);
+        std::fs::rename(disk.with_extension("original"), disk).unwrap();
+    }
+    servers.iter().for_each(|&server| fleet.start(server));
+    assert!(operator.finds(&store) && user.finds(&store));
+    assert!(fleet.log(KEEPER).contains("made in a copy of this fleet"));
+    fleet.wait_until_whole();
+    user.expect_traces(&store);
+}
+
+#[test]
 fn a_receipt_restores_only_a_retention_that_deletes_no_more() {
     let mut fleet = started();
     let retention = |version, days: u64| Retention {
         version,
         delete_after: Some(Duration::from_hours(24 * days)),
         kept: Vec::new(),
+        succession: None,
     };
     let [strict, lenient] = [(); 2].map(|()| User::new(&fleet));
     let in_force =
-        |user: &User| block_on(user.ledger.catalog_of_fleet()).unwrap().retention().clone();
+        |user: &User| block_on(user.ledger.catalog_of_fleet()).unwrap().retentions().merged();
     block_on(audit::retain(&strict.client, &retention(1, 30))).unwrap();
     fleet.back_up(KEEPER, "old");
     block_on(audit::retain(&strict.client, &retention(2, 1))).unwrap();
     block_on(audit::retain(&lenient.client, &retention(3, 90))).unwrap();
 
+    // They have receipts for both.
+    [0, 1].map(Node::Shelf).into_iter().for_each(|shelf| fleet.kill(shelf));
     go_back(&mut fleet);
     assert_eq!(in_force(&strict), retention(1, 30));
     assert_eq!(in_force(&lenient), retention(3, 90));

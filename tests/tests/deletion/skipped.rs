@@ -4,6 +4,7 @@ use tidelock_ledger::{Body, Id};
 use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, eventually};
 
+use crate::fleet_command;
 use crate::user::{Store, User, block_on};
 
 const KEEPERS: [Node; 3] = [Node::Keeper(0), Node::Keeper(1), Node::Keeper(2)];
@@ -73,6 +74,70 @@ fn a_journal_that_joins_deletes_no_store_that_has_been_started_or_used_since() {
 #[test]
 fn nor_does_one_with_which_a_cluster_is_founded() {
     check(true);
+}
+
+/// A store is deleted while the last keeper is skipped. All servers then go back to before that, and the store gets new
+/// results. Returns it, and leaves the backups "late" of the first two keepers, which have the deletion.
+fn use_after_a_lost_deletion(fleet: &mut Fleet) -> Store {
+    let earlier = User::new(fleet);
+    let mut store = earlier.start("nightly", &["nightly"]);
+    fleet.wait_until_whole();
+    KEEPERS.into_iter().for_each(|keeper| fleet.back_up(keeper, "old"));
+    go_back_and_skip_the_last(fleet);
+    User::new(fleet).delete(&store);
+    KEEPERS[..2].iter().for_each(|&keeper| fleet.back_up(keeper, "late"));
+
+    SHELVES.into_iter().for_each(|shelf| fleet.wipe(shelf));
+    KEEPERS.into_iter().for_each(|keeper| fleet.restore(keeper, "old"));
+    fleet.local.servers().for_each(|server| fleet.start(server));
+    let later = User::new(fleet);
+    later.use_again(&store).unwrap();
+    later.finish(&mut store, 0..5);
+    fleet.wait_until_whole();
+    fleet.local.servers().for_each(|server| fleet.kill(server));
+    store
+}
+
+#[test]
+fn a_deletion_from_the_time_of_a_skipping_takes_no_later_results() {
+    let mut fleet = Fleet::plan(Bench::default(), 3, 2).started();
+    let store = use_after_a_lost_deletion(&mut fleet);
+    fleet.restore(KEEPERS[0], "late");
+    KEEPERS.into_iter().for_each(|keeper| fleet.start(keeper));
+    wait_for_all(&fleet);
+    assert!(User::new(&fleet).finds(&store));
+}
+
+#[test]
+fn nor_if_it_is_in_the_cluster_that_their_only_keeper_joins() {
+    let mut fleet = Fleet::plan(Bench::default(), 3, 2).started();
+    let store = use_after_a_lost_deletion(&mut fleet);
+    KEEPERS[..2].iter().for_each(|&keeper| fleet.restore(keeper, "late"));
+    fleet.start(KEEPERS[0]);
+    fleet.start_with(KEEPERS[1], |command| command.args(["--without", "c"]));
+    assert!(!User::new(&fleet).finds(&store));
+    fleet.start(KEEPERS[2]);
+    wait_for_all(&fleet);
+    let user = User::new(&fleet);
+    assert!(user.finds(&store));
+    user.expect_inputs(&store);
+}
+
+#[test]
+fn a_returning_journal_does_not_undo_a_later_setting_of_the_retention() {
+    let mut fleet = Fleet::plan(Bench::default(), 3, 2).started();
+    KEEPERS.into_iter().for_each(|keeper| fleet.back_up(keeper, "old"));
+    for _ in 0..2 {
+        fleet_command(&fleet, "retention", "--delete-after 1d").expect(0);
+    }
+    fleet.wait_until_whole();
+    go_back_and_skip_the_last(&mut fleet);
+    fleet_command(&fleet, "retention", "--delete-after 90d --keep golden").expect(0);
+    fleet.start(KEEPERS[2]);
+    wait_for_all(&fleet);
+    fleet_command(&fleet, "retention", "")
+        .expect(0)
+        .says("for 90d, unless its name matches golden");
 }
 
 /// The others delete a store, of which only the last keeper's journal has an order. Several pages of their journals lie

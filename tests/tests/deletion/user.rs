@@ -27,6 +27,8 @@ pub struct User {
     pub client: Client,
     pub ledger: Arc<dyn Ledger>,
     pub shelves: Arc<dyn Shelves>,
+    /// How far their machine's date is behind.
+    pub date_lag_ms: u64,
 }
 
 /// All that the fleet has confirmed of one store.
@@ -46,7 +48,7 @@ impl User {
         let receipts = fleet.bench.path(format!("receipts-{}", Id::random()));
         let client = Client::new(&plan).unwrap().with_patience(PATIENCE).with_receipts_in(receipts);
         let shelves = Arc::new(ShelfClient::new(&plan, client.clone()).unwrap());
-        Self { ledger: Arc::new(client.clone()), client, shelves }
+        Self { ledger: Arc::new(client.clone()), client, shelves, date_lag_ms: 0 }
     }
 
     /// Starts a store whose guests read `files`.
@@ -87,8 +89,8 @@ impl User {
 
     /// Places an order, which is withdrawn at once.
     pub fn use_again(&self, store: &Store) -> Result<()> {
-        let (id, placed_ms) = (Id::random(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
-        let (user, runs) = ("ann".into(), Runs::Seeds(Vec::new()));
+        let placed_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - self.date_lag_ms;
+        let (id, user, runs) = (Id::random(), "ann".into(), Runs::Seeds(Vec::new()));
         let order = Order { id, user, runs, policy: String::new(), build: None, placed_ms };
         self.commit(store, vec![Body::Withdrawn { orders: vec![id] }, Body::Order(order)])
     }

@@ -17,7 +17,9 @@ use crate::rig::*;
 /// The number of facts in the file, if it is sound.
 fn facts_on_disk(fleet: &Fleet, keeper: Node) -> Option<usize> {
     let journal = Journal::over(File::open(fleet.journal(keeper)).ok()?, "journal");
-    Some(journal.read(0, 1 << 30).ok()?.records.len())
+    // A keeper's own notes come besides the test's facts.
+    let records = journal.read(0, 1 << 30).ok()?.records;
+    Some(records.iter().filter(|record| tidelock_ledger::Fact::is_attempt_or_blob(record)).count())
 }
 
 fn holders(fleet: &Fleet, input: &Content) -> usize {

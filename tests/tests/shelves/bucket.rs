@@ -65,11 +65,15 @@ struct Audited {
 
 impl Audited {
     fn new() -> Self {
+        Self::with(Bucket::start())
+    }
+
+    fn with(bucket: Bucket) -> Self {
         let layout = Layout {
             bucket: Some("s3://b/fleet".into()),
             ..LocalFleet::loopback_layout(1, 0).unwrap()
         };
-        let mut this = Self { fleet: Fleet::plan_as(bench(), &layout), bucket: Bucket::start() };
+        let mut this = Self { fleet: Fleet::plan_as(bench(), &layout), bucket };
         [Node::Keeper(0), Node::Worker(0)].into_iter().for_each(|node| this.start(node));
         this.run("sweep scenario/s.yaml --seeds 1 --rerun-percent 0 --store test").expect(0);
         this.run("sweep scenario/s.yaml --seeds 2 --rerun-percent 0 --store test").expect(0);
@@ -90,6 +94,40 @@ impl Audited {
         self.bucket.admit(&mut command);
         execute(command.args(["--fleet", OWNER]))
     }
+}
+
+#[test]
+fn an_audit_deletes_its_own_strays_and_no_copy_of_another_fleet_in_the_same_place() {
+    let Audited { fleet: first, bucket } = Audited::new();
+    let second = Audited::with(bucket);
+    let (objects, (key, bytes)) = {
+        let state = second.bucket.state();
+        (state.objects.clone(), state.objects.clone().pop_first().unwrap())
+    };
+    let (start, last) = key.split_at(key.len() - 1);
+    let twin = format!("{start}{}", if last == "0" { 1 } else { 0 });
+    second.bucket.state().objects.insert(twin, bytes);
+    for fleet in [&first, &second.fleet] {
+        eventually("an audit passes", || audit(fleet).code == Some(0));
+    }
+    assert!(objects.len() == 4 && second.bucket.state().objects == objects);
+}
+
+#[test]
+fn a_store_that_is_deleted_during_an_outage_of_its_bucket_frees_its_room_afterwards() {
+    let mut audited = Audited::new();
+    audited.bucket.state().hook = Box::new(|_| Some((403, "AccessDenied")));
+    let mut delete = audited.fleet.bench.command(["fleet", "delete", OWNER, "test"]);
+    audited.bucket.admit(&mut delete);
+    execute(&mut delete).expect(0);
+    eventually("the keeper has tried", || {
+        let log = audited.fleet.log(Node::Keeper(0));
+        log.contains("cleared a deleted store away") || log.contains("will try again to clear")
+    });
+    audited.fleet.kill(Node::Keeper(0));
+    audited.bucket.state().hook = Box::new(|_| None);
+    audited.start(Node::Keeper(0));
+    eventually("the traces are gone", || audited.bucket.state().objects.is_empty());
 }
 
 #[test]

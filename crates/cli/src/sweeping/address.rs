@@ -57,11 +57,12 @@ fn on_fleet(name: &str, path: &Path) -> Result<Store> {
     use std::sync::Arc;
 
     use tidelock_fleet::{Client, Plan};
+    use tidelock_sweep::is_letter_of_name;
 
     use crate::commands::fleet::{bad_input, shelves_of};
 
-    let is_plain = |character: char| character.is_alphanumeric() || "._-/".contains(character);
-    let is_word = |word: &str| (1..=200).contains(&word.len()) && word.chars().all(is_plain);
+    let is_word =
+        |word: &str| (1..=200).contains(&word.len()) && word.chars().all(is_letter_of_name);
     if !name.splitn(2, '@').all(is_word) {
         let help = "on a fleet it has up to 200 letters, digits and any of . _ - /";
         return Err(bad_input(format_args!("{name:?} is no name for a sweep")).help(help));

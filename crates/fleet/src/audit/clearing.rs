@@ -1,15 +1,16 @@
 //! Clears deleted stores away: their copies from the shelves, and their inputs from the keepers.
 //!
 //! Nothing here is urgent, and each step may be repeated. A copy that is missed, since its shelf is away or its facts
-//! never reached this keeper, is later found among the [strays](super::strays).
+//! never reached this keeper, is later found among the [strays](super::strays). A bucket is not listed unasked, so
+//! there a store is cleared only once all its copies are gone.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use tidelock_ledger::{BlobCopy, Body, Catalog, Cursor, DeletionOrder, Fact, Hash};
-use tidelock_ledger::{Released, Result, Topic};
+use tidelock_ledger::{Error, Released, Result, Topic};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -35,7 +36,9 @@ impl Audit {
             match self.clear().await {
                 Ok(true) => {}
                 Ok(false) => {
-                    let pause = PERIOD.max(began.elapsed().min(PERIOD) * IDLE_PARTS);
+                    let rest = began.elapsed().min(PERIOD) * IDLE_PARTS;
+                    let age = self.rule_in_force().await.ok().flatten().map(|rule| rule.after);
+                    let pause = age.unwrap_or(PERIOD).clamp(RETRY_PAUSE, PERIOD).max(rest);
                     timeout(pause, self.chores_of_stores.notified()).await.ok();
                 }
                 Err(error) => {
@@ -66,17 +69,26 @@ impl Audit {
 
     /// Returns whether there may be more to do at once.
     async fn clear(&self) -> Result<bool> {
-        let has_deleted = self.apply_retention().await?;
+        let retaining = async {
+            self.note_idle_stores().await?;
+            self.apply_retention().await
+        };
+        let has_deleted = retaining.await.unwrap_or_else(|error| {
+            warn!(%error, "the audit will try again to apply the retention");
+            false
+        });
         let uncleared = self.census.now().await?.uncleared.clone();
+        // One store's trouble holds up neither the others nor the inputs.
+        let mut outcomes = Vec::new();
         if !uncleared.is_empty() {
             self.until_all_claims_known().await?;
-            let sweeps = stream::iter(uncleared).map(Ok);
-            sweeps.try_for_each_concurrent(SWEEPS_AT_ONCE, |sweep| self.clear_sweep(sweep)).await?;
+            let sweeps = stream::iter(uncleared).map(|sweep| self.clear_sweep(sweep));
+            outcomes = sweeps.buffer_unordered(SWEEPS_AT_ONCE).collect().await;
         }
         if !has_deleted && !self.census.now().await?.released.is_empty() {
             self.inputs.free(|inputs| self.census.unneeded(inputs)).await?;
         }
-        Ok(has_deleted)
+        Result::<()>::from_iter(outcomes).map(|()| has_deleted)
     }
 
     /// Returns when the audit has read every fact that was committed before the call.
@@ -109,7 +121,12 @@ impl Audit {
                 }
                 // A worker may have named another sweep's copy as this one's.
                 doomed.retain(|copy| self.inventory().claims.release(sweep, copy.id));
-                copies += self.delete_copies(doomed, &catalog, sweep).await;
+                let in_bucket = doomed.iter().filter(|copy| copy.shelf.is_empty()).count();
+                let deleted = self.delete_copies(doomed, &catalog, sweep).await;
+                if self.bucket.is_some() && deleted < in_bucket {
+                    return Err(Error::Unavailable("the bucket has kept some copies".into()));
+                }
+                copies += deleted;
             }
         }
         if catalog.standing().next().is_some() {

@@ -6,7 +6,7 @@
 //! A keeper goes through all sweeps once, and checks every copy's size, when it begins to vote. It keeps that up while it
 //! stands by, so an election costs only the sweeps that need mending.
 //!
-//! It also lists and deletes [`stores`], does the [`clearing`] after that, and looks for [`strays`].
+//! It also lists and deletes [`stores`], applies the [`retention`], does the [`clearing`] after that, and looks for [`strays`].
 
 mod calls;
 mod chores;
@@ -17,6 +17,7 @@ mod divergence;
 mod inventory;
 mod mirrors;
 mod report;
+pub(crate) mod retention;
 mod ring;
 mod rotation;
 mod screening;
@@ -34,7 +35,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidelock_ledger::{Body, Fact, Follower, Hash, Id, Ledger, OnDamage, Result, Shelves, Topic};
+use tidelock_ledger::{
+    Body, CopyMark, Fact, Follower, Hash, Id, Ledger, OnDamage, Result, Shelves, Topic,
+};
 use tidelock_store::Census;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::JoinSet;
@@ -46,6 +49,7 @@ pub(crate) use self::calls::{join, list, mirror};
 use self::inventory::Inventory;
 use self::mirrors::Mirrors;
 pub use self::report::{Condition, Report, ShelfReport};
+pub use self::retention::{pattern_of, suspension};
 use self::ring::Ring;
 use self::screening::BucketListing;
 pub use self::stores::{Contents, StoreReport, delete, retain, stores};
@@ -72,6 +76,8 @@ struct Audit {
     own: Arc<OwnLedger>,
     /// The fleet's bucket, if it has no shelves.
     bucket: Option<Arc<dyn Shelves>>,
+    /// What the ids of this fleet's copies in that bucket begin with.
+    mark: CopyMark,
     bucket_listing: tokio::sync::Mutex<Option<BucketListing>>,
     wire: Wire,
     /// Whoever holds it may take the other locks, but not the other way round.
@@ -94,6 +100,7 @@ struct Audit {
     inputs: Inputs,
     /// Has the retention applied, and deleted stores cleared away, at once.
     chores_of_stores: Notify,
+    retention: Mutex<retention::Memory>,
     strays: Mutex<strays::Schedule>,
     mirrors: Mirrors,
     /// Has each shelf probed again at once.
@@ -105,6 +112,7 @@ struct Audit {
 /// The audit of the fleet of `plan`, which is a keeper's. `bucket` is the one that it names, if any.
 pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<MakeDuty> {
     let (wire, planned) = (Wire::new(&plan.credentials)?, plan.shelves.clone());
+    let mark = CopyMark::of_fleet(&plan.fleet);
     Ok(Box::new(move |term: Term| {
         let audit = Arc::new(Audit {
             mirrors: Mirrors::new(term.ledger.clone(), wire.clone()),
@@ -114,11 +122,13 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
             census: Census::new(term.ledger.clone()),
             inputs: term.inputs,
             chores_of_stores: Notify::new(),
+            retention: Mutex::default(),
             strays: Mutex::default(),
             ledger: term.ledger,
             own: term.own,
             inventory: Inventory::new(&planned, bucket.is_some(), Instant::now()).into(),
             bucket: bucket.clone(),
+            mark,
             bucket_listing: None.into(),
             wire: wire.clone(),
             followers: Mutex::default(),

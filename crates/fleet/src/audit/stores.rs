@@ -7,14 +7,14 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use glob::Pattern;
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{Body, Error, Fact, Hash, Ledger, Result, Retention, Topic};
+use tidelock_ledger::{Catalog, Error, Hash, Ledger, Result, Retention};
 use tidelock_store::StoreEntry;
 use tracing::info;
 
 use super::Audit;
 use super::calls::{Answer, CLIENTS, Refusal, admit, refuse, try_again};
+use super::retention::{Rule, idle_since_ms};
 use crate::jobs::{INCOMPLETE, SHORT_KEEPERS};
 use crate::{Client, Member, Role};
 
@@ -25,7 +25,7 @@ const RETAIN: &str = "/stores/retention";
 /// A keeper that has just been elected reads every store's definition first.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// The retention deletes so many stores with one commit.
-const DELETIONS_AT_ONCE: usize = 256;
+pub(super) const DELETIONS_AT_ONCE: usize = 256;
 
 /// One line of `tidelock fleet stores`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,11 +74,11 @@ pub async fn delete(keepers: &Client, name: &str, sweeps: &[Hash], cancels: bool
     Err(Error::Unavailable("the fleet's ledger has gone back meanwhile".into()))
 }
 
-/// Has the fleet go by `retention`, unless one of a later version is in force. Returns the one that is.
-pub async fn retain(keepers: &Client, retention: &Retention) -> Result<Retention> {
+/// Has the fleet go by `retention`, unless its version is taken. Returns the facts about the fleet after that.
+pub async fn retain(keepers: &Client, retention: &Retention) -> Result<Catalog> {
     keepers.call::<_, ()>(RETAIN, retention, PATIENCE).await?;
     let ledger: Arc<dyn Ledger> = Arc::new(keepers.clone());
-    Ok(ledger.catalog_of_fleet().await?.retention().clone())
+    ledger.catalog_of_fleet().await
 }
 
 pub(super) fn routes() -> Router<Arc<Audit>> {
@@ -137,90 +137,31 @@ async fn on_retain(
     Json(retention): Json<Retention>,
 ) -> Answer<()> {
     admit(&caller, &[Role::Owner])?;
-    patterns_of(&retention).map_err(refuse)?;
-    let fact = Fact::of_fleet(Body::Retention(retention));
-    if fact.encode().len() > tidelock_ledger::MAX_FACT_BYTES {
-        return Err(refuse("the patterns are too long".into()));
-    }
-    audit.own.fleet_clock_ms().await.map_err(failure)?;
-    audit.ledger.commit(vec![fact]).await.map_err(failure)?;
+    audit.set_retention(&retention).await.map_err(failure)?;
     audit.chores_of_stores.notify_one();
     Ok(Json(()))
 }
 
-fn patterns_of(retention: &Retention) -> std::result::Result<Vec<Pattern>, String> {
-    let parse = |text: &String| {
-        Pattern::new(text).map_err(|error| format!("{text:?} is no pattern: {}", error.msg))
-    };
-    retention.kept.iter().map(parse).collect()
-}
-
 impl Audit {
-    async fn snapshots(&self, sweeps: &[Hash]) -> Result<Vec<crate::keeper::Snapshot>> {
+    pub(super) async fn snapshots(&self, sweeps: &[Hash]) -> Result<Vec<crate::keeper::Snapshot>> {
         let snapshots = stream::iter(sweeps.to_vec()).map(|sweep| self.own.snapshot(sweep));
         snapshots.buffered(DELETIONS_AT_ONCE).try_collect().await
     }
 
     async fn stores(&self) -> Result<Vec<StoreReport>> {
-        let (entries, retention) = {
+        let (entries, rule) = {
             let census = self.census.with_orders().await?;
-            (census.stores(), census.fleet.retention().clone())
+            (census.stores(), Rule::of(&census.fleet).ok().flatten())
         };
-        let patterns = patterns_of(&retention).map_err(Error::Refused)?;
         let (asked_at, mut stores) = (self.catch_up().await?, Vec::new());
-        let inventory = self.inventory();
+        let (inventory, now_ms) = (self.inventory(), tidelock_store::unix_time_ms());
         for entry in entries {
             let contents = inventory.contents_of(entry.id, asked_at);
-            let mut store = StoreReport { entry, contents, deleted_from_ms: None };
-            let name = store.entry.name.split('@').next().unwrap_or_default();
-            let is_kept = store.entry.standing_orders > 0
-                || contents.is_none()
-                || patterns.iter().any(|pattern| pattern.matches(name));
-            if let (Some(after), Some(used_ms), false) =
-                (retention.delete_after, store.last_used_ms(), is_kept)
-            {
-                let after_ms = after.as_millis().try_into().unwrap_or(u64::MAX);
-                store.deleted_from_ms = Some(used_ms.saturating_add(after_ms));
-            }
-            stores.push(store);
+            let deleted_from_ms = rule.as_ref().zip(contents).and_then(|(rule, contents)| {
+                rule.deadline_ms(&entry, idle_since_ms(&entry, &contents, now_ms).unwrap_or(now_ms))
+            });
+            stores.push(StoreReport { entry, contents, deleted_from_ms });
         }
         Ok(stores)
-    }
-
-    /// Returns the stores that the retention lets go now.
-    async fn due_stores(&self) -> Result<Vec<Hash>> {
-        let is_off = {
-            let census = self.census.now().await?;
-            census.fleet.retention().delete_after.is_none() || census.is_in_doubt()
-        };
-        if is_off {
-            return Ok(Vec::new());
-        }
-        let (now_ms, mut stores) = (self.own.fleet_clock_ms().await?, self.stores().await?);
-        let heard = self.catch_up().await?;
-        let inventory = self.inventory();
-        stores.retain(|store| {
-            store.deleted_from_ms.is_some_and(|from_ms| from_ms <= now_ms)
-                && !inventory.is_behind(store.entry.id, heard)
-        });
-        Ok(stores.into_iter().map(|store| store.entry.id).collect())
-    }
-
-    /// Deletes some of the stores that the retention lets go. Returns whether there were any.
-    pub(super) async fn apply_retention(&self) -> Result<bool> {
-        let mut due = self.due_stores().await?;
-        due.truncate(DELETIONS_AT_ONCE);
-        if due.is_empty() {
-            return Ok(false);
-        }
-        // The decision that counts comes after the snapshots, so the commit fails if any of its grounds has changed.
-        let (fleet, stores) = (self.own.end_of(Topic::Fleet).await?, self.snapshots(&due).await?);
-        let still_due = std::collections::HashSet::<Hash>::from_iter(self.due_stores().await?);
-        let stores = stores.into_iter().zip(due).filter(|(_, sweep)| still_due.contains(sweep));
-        let stores = Vec::from_iter(stores.map(|(store, _)| store.and_fleet(fleet)));
-        for store in &stores {
-            info!(store = store.name, "deleting a store by the retention");
-        }
-        self.own.delete(stores, None).await.map(|()| true)
     }
 }

@@ -8,6 +8,9 @@
 //! - Each of its runs is in a blob that the ledger knows, with the same digest and failures, and enough copies of that have just
 //!   been read. The ledger gets the order to delete it only if it has still not heard of the stray by then.
 //!
+//! A bucket may hold the copies of other fleets too, so there only a copy with this fleet's [mark](tidelock_ledger::CopyMark)
+//! can be a stray.
+//!
 //! So a stray stays if it is the only trace of some run, or if its head is damaged.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +32,7 @@ use crate::locked;
 
 const PERIOD: Duration = Duration::from_hours(24);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const RELISTING_PAUSE: Duration = Duration::from_secs(10);
 const SHELVES_AT_ONCE: usize = 8;
 /// So that their orders fit one commit.
 const STRAYS_PER_COMMIT: usize = 500;
@@ -86,6 +90,10 @@ impl Audit {
                 let shelf = shelf;
                 if let Err(error) = self.clean(&shelf).await {
                     warn!(%error, shelf, "the audit can't look for stray copies");
+                    // A shelf is listed when it answers again, and a bucket only on demand.
+                    if self.bucket.is_some() {
+                        self.want_strays(Instant::now() + RELISTING_PAUSE);
+                    }
                 }
             };
             stream::iter(shelves).for_each_concurrent(SHELVES_AT_ONCE, clean).await;
@@ -101,7 +109,10 @@ impl Audit {
         let mut unnamed = Vec::new();
         for first_byte in 0..=u8::MAX {
             let copies = match &self.bucket {
-                Some(bucket) => bucket.list(first_byte).await?,
+                Some(bucket) => {
+                    let listed = bucket.list(first_byte).await?.into_iter();
+                    listed.filter(|copy| self.mark.is_on(copy)).collect()
+                }
                 None => {
                     let server = self.inventory().shelves[shelf].server.clone();
                     self.wire.list(&server, first_byte).await?

@@ -244,6 +244,12 @@ impl Inventory {
         }
     }
 
+    /// The same, without the sizes and losses, which take a walk through all its blobs.
+    pub fn results_of(&self, sweep: Hash) -> Option<Contents> {
+        let open = self.sweeps.get(&sweep).map(|open| open.contents);
+        open.or_else(|| self.summaries.get(&sweep).map(|summary| summary.contents))
+    }
+
     /// Whether the summary may be wrong by now, because a shelf has changed or a reading has been demanded.
     pub fn doubts(&self, summary: &Summary) -> bool {
         if summary.closed_at >= self.any_change_at {

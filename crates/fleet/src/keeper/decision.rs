@@ -6,7 +6,7 @@
 //! are equal, and only then is a new one founded.
 
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::Hash;
+use tidelock_ledger::{Hash, number_of};
 
 use crate::wire::{self, Position};
 
@@ -31,6 +31,11 @@ pub struct Founding(pub Vec<Option<Ticket>>);
 impl Founding {
     pub fn name(&self) -> String {
         format!("{:.16}", Hash::of(&wire::encode(self)).to_string())
+    }
+
+    /// What stands for it in [notes](tidelock_ledger::Note).
+    pub fn number(&self) -> u64 {
+        number_of(Hash::of(&wire::encode(self)))
     }
 
     /// Whether too few of its journals were originals to show that no confirmed fact is missing.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tidelock_ledger::{
-    Body, ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
+    ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -15,25 +15,22 @@ use super::facts::{Facts, Reader, TopicPage};
 use super::index::{Entry, Part};
 use super::voter::Voter;
 use super::{Keeper, State};
-use crate::wire::{
-    self, BATCH_BYTES, LookUp, Position, Read, Receipt, Restored, SignedPage, Ties, Voucher,
-};
+use crate::wire::{self, BATCH_BYTES, LookUp, Position, Read, SignedPage, Ties, Voucher};
 
 const MAX_WAIT: Duration = Duration::from_secs(60);
 /// With no cluster no fact can come, so a reader soon asks again.
 const READ_ONLY_WAIT: Duration = Duration::from_secs(2);
 /// A duty's call is repeated for so long. Its term ends sooner if the keeper can't serve.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A shelf that finds no keeper tries again within a second.
-const SHELVES_HEAD_START: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const READ_ONLY: &str = "it answers only reads, as keepers' disks are full";
 
 #[derive(Clone)]
 pub struct OwnLedger {
     pub(super) keeper: Arc<Keeper>,
     pub facts: Arc<Facts>,
     /// `None` while full disks keep the keepers from founding a cluster.
-    voter: Option<Arc<Voter>>,
+    pub(super) voter: Option<Arc<Voter>>,
 }
 
 impl OwnLedger {
@@ -64,12 +61,31 @@ impl OwnLedger {
             return voter.commit(facts).await;
         }
         if !facts.is_empty() {
-            return Err(wire::unavailable("it answers only reads, as keepers' disks are full"));
+            return Err(wire::unavailable(READ_ONLY));
         }
         self.keeper
             .readable(&self.facts)
             .await
             .ok_or_else(|| wire::unavailable("another keeper may have facts that it lacks"))
+    }
+
+    /// The number of its cluster's founding.
+    pub(super) fn founding(&self) -> Result<u64> {
+        let voter = self.voter.as_ref().ok_or_else(|| wire::unavailable(READ_ONLY))?;
+        Ok(voter.cluster.number())
+    }
+
+    /// Returns `facts`, with each use of a store after the notes that say in which founding it was made.
+    pub(super) fn with_notes(&self, facts: &[Bytes]) -> Result<Vec<Bytes>> {
+        let mut all = Vec::new();
+        for fact in facts {
+            if Fact::sweep_if_routine(fact, drop).is_none() {
+                let notes = Fact::decode_checksummed(fact)?.notes_of_use(self.founding()?);
+                all.extend(notes.iter().map(|note| Bytes::from(note.encode())));
+            }
+            all.push(fact.clone());
+        }
+        Ok(all)
     }
 
     /// As [`Voter::barrier`].
@@ -84,17 +100,6 @@ impl OwnLedger {
             self.barrier().await?;
         }
         Ok(())
-    }
-
-    /// Returns once the shelves have had time to bring back the deletions that backups lack.
-    pub(super) async fn after_shelves(&self) {
-        if let Some(voter) = self.voter.as_ref().filter(|voter| voter.cluster.may_have_gone_back())
-        {
-            let opening = *voter.first_called.get_or_init(Instant::now) + SHELVES_HEAD_START;
-            if Instant::now() < opening {
-                tokio::time::sleep_until(opening).await;
-            }
-        }
     }
 
     /// Fails if the confirmed position `ledger` has the deletion of a sweep that one of `facts` is about.
@@ -196,57 +201,10 @@ impl OwnLedger {
             ledger,
         })
     }
-
-    /// Commits the facts of those `receipts` that a keeper has signed, whoever offers them. A fact
-    /// about a run is withheld unless the ledger had the layers that it needs before this call.
-    /// With `only_counts` nothing is committed.
-    pub async fn restore(&self, receipts: Vec<Receipt>, only_counts: bool) -> Result<Restored> {
-        // `blake3::Hash` compares in constant time.
-        let is_genuine = |Receipt { facts, voucher }: &Receipt| {
-            self.signature(facts, &voucher.ties) == voucher.signature
-        };
-        let (genuine, forged): (Vec<_>, Vec<_>) = receipts.into_iter().partition(is_genuine);
-        let ledger = self.barrier().await?;
-        let (journal, mut taken, mut withheld) = (&self.facts, Vec::new(), 0);
-        let mut deleting = Vec::new();
-        for Receipt { facts, voucher } in &genuine {
-            let unmet =
-                voucher.ties.needs.iter().filter(|&&(topic, end)| !journal.holds(topic, end));
-            let unmet = Vec::from_iter(unmet.map(|&(topic, _)| Some(topic)));
-            for fact in journal.lacking(facts.clone()) {
-                let decoded = Fact::decode_checksummed(&fact)?;
-                if decoded.topic() == Topic::Deletions || matches!(decoded.body, Body::Retention(_))
-                {
-                    deleting.push(decoded);
-                } else if unmet.contains(&layers_of(&fact)?) {
-                    withheld += 1;
-                } else {
-                    taken.push(fact);
-                }
-            }
-        }
-        if only_counts {
-            let facts = journal.lacking(taken).len() as u64;
-            return Ok(Restored { facts, forged: forged.len() as u64, withheld, ledger });
-        }
-        // Deletions come first, so that nothing of their stores shows meanwhile.
-        let mut facts = 0;
-        for fact in deleting {
-            facts += u64::from(self.restore_warily(fact).await?);
-        }
-        let taken = journal.lacking(taken);
-        let (facts, ledger) = (facts + taken.len() as u64, self.commit(taken).await?);
-        for receipt in &genuine {
-            if let Some((topic, start)) = receipt.voucher.ties.follows {
-                journal.retrace(topic, start, &receipt.facts);
-            }
-        }
-        Ok(Restored { facts, forged: forged.len() as u64, withheld, ledger })
-    }
 }
 
 /// If `fact` is about a sweep's runs, returns the topic of that sweep's layers.
-fn layers_of(fact: &Bytes) -> Result<Option<Topic>> {
+pub(super) fn layers_of(fact: &Bytes) -> Result<Option<Topic>> {
     Ok(match Fact::decode_checksummed(fact)?.topic() {
         Topic::Runs(sweep) => Some(Topic::Inputs(sweep)),
         _ => None,

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelock_ledger::{Body, Error, Fact, Id, Ledger, Result, blocking};
+use tidelock_ledger::{Body, Error, Fact, Id, Ledger, Note, Result, blocking};
 use tidelock_untrusted::invalid;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -59,6 +59,7 @@ struct Seat {
     process: EtcdProcess,
     etcd: Etcd,
     mark: Mark,
+    is_founder: bool,
 }
 
 /// Has the keeper say that it no longer votes, when this is dropped.
@@ -116,13 +117,18 @@ impl Life {
     }
 
     async fn take_part(&mut self, facts: &Arc<Facts>) -> Result<Infallible> {
-        let Seat { cluster, mut process, etcd, mark } = self.find_seat(facts).await?;
+        let Seat { cluster, mut process, etcd, mark, is_founder } = self.find_seat(facts).await?;
         facts.make_room(&[], RESERVE_BYTES).await?;
         let (keeper, journal) = (self.keeper.clone(), self.journal.clone());
-        let witness = Witness { keeper: keeper.name(), journal: &journal, facts };
+        // A cluster that was founded on empty disks by an earlier release is no news to a keeper that joins it.
+        let is_restore = cluster.is_on_copies() && is_founder || cluster.may_have_gone_back();
+        let note = Note::Restored { founding: cluster.number() }.of_fleet();
+        let note = is_restore.then(|| Bytes::from(note.encode()));
+        let witness =
+            Witness { keeper: keeper.name(), journal: &journal, facts, awaited_note: note.clone() };
         let stamped = witness.stamp().await?;
         let (voter, requests) =
-            Voter::new(cluster, etcd, facts.clone(), keeper.peers.clone(), mark);
+            Voter::new(cluster, etcd, facts.clone(), keeper.peers.clone(), mark, note);
         // It is dropped before etcd, which may never end if its disk hangs.
         let _resignation = Resignation(&keeper);
         keeper.state.send_replace(State::Voting(voter.clone()));
@@ -136,6 +142,7 @@ impl Life {
             error = settle_version(&voter.etcd) => error,
             error = election::stand(&keeper, &voter) => error,
             error = keeper.inputs.repair_forever() => error,
+            error = note_restore(&keeper, &voter) => error,
             error = self.give_up_journals(&voter) => error,
         })
     }
@@ -145,7 +152,8 @@ impl Life {
         let nonce = u128::from_le_bytes(Id::random().0) as u64;
         let (mut awaited, mut is_read_only) = (Vec::new(), false);
         let is_original =
-            Witness { keeper: keeper.name(), journal: &self.journal, facts }.has_original();
+            Witness { keeper: keeper.name(), journal: &self.journal, facts, awaited_note: None }
+                .has_original();
         EtcdProcess::clear(&self.folder.path.join(etcd::FOLDER));
         loop {
             let ticket = Ticket { nonce, journal: facts.settled_position().await, is_original };
@@ -219,6 +227,7 @@ impl Life {
             process,
             etcd,
             mark: Mark { ledger: facts.position(), ..Mark::default() },
+            is_founder: true,
         })
     }
 
@@ -246,7 +255,7 @@ impl Life {
             learnt = self.learn(sponsor, &admission, &etcd) => learnt?,
             error = process.ended() => return Err(error),
         }
-        Ok(Seat { cluster: admission.cluster, process, etcd, mark })
+        Ok(Seat { cluster: admission.cluster, process, etcd, mark, is_founder: false })
     }
 
     /// Ends the keeper if its etcd is too old to join. Fails while the cluster has no version, since any etcd that
@@ -334,6 +343,15 @@ impl Life {
         }
         std::future::pending().await
     }
+}
+
+/// Commits the note that the cluster was founded on copies, if it was. Never returns.
+async fn note_restore(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
+    let ledger = OwnLedger::of(keeper, voter);
+    while ledger.note_restore().await.is_err() {
+        sleep(POLL_INTERVAL).await;
+    }
+    std::future::pending().await
 }
 
 /// Returns when the voter must leave its cluster.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelock_ledger::{Body, Fact, Result, SkippedJournal};
+use tidelock_ledger::{Body, Fact, Objection, Result, SkippedJournal};
 
 use super::decision::{Founding, KeeperIndex};
 use super::facts::Facts;
@@ -45,7 +45,7 @@ impl<'a> Merge<'a> {
     pub async fn pull(&mut self) -> Result<()> {
         loop {
             let page = self.peers.ask(self.other, &ReadJournal(self.resume.clone())).await?;
-            overruling::judge_page(&page.facts, self.facts, self.peers).await?;
+            overruling::judge_page(&page.facts, self.facts, self.peers, |_, _| true).await?;
             if self.add(page).await? {
                 return Ok(());
             }
@@ -59,6 +59,8 @@ impl<'a> Merge<'a> {
             let vote = page.vote.take().filter(|(its_cluster, _)| its_cluster == cluster);
             let (_, mark) =
                 vote.ok_or_else(|| wire::unavailable("a keeper has left the cluster"))?;
+            overruling::judge_page(&page.facts, self.facts, self.peers, Objection::stops_cluster)
+                .await?;
             if self.add(page).await? {
                 return Ok(mark);
             }

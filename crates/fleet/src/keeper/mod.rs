@@ -9,6 +9,8 @@ mod apart;
 mod clocks;
 mod decision;
 mod deletion;
+#[cfg(test)]
+mod deletion_model;
 mod election;
 mod etcd;
 mod facts;
@@ -23,6 +25,7 @@ mod overruling;
 mod peers;
 mod read_only;
 mod relay;
+mod restoring;
 mod revocations;
 mod rights;
 mod routes;
@@ -48,7 +51,7 @@ use tracing::warn;
 
 use self::apart::Apart;
 use self::decision::{KeeperIndex, Phase, Report, Ticket};
-pub(crate) use self::deletion::Snapshot;
+pub(crate) use self::deletion::{FleetTime, Snapshot};
 use self::election::Office;
 pub use self::election::{Duty, MakeDuty, Standby, Term};
 use self::facts::Facts;
@@ -265,6 +268,7 @@ impl Folder {
             TryLockError::WouldBlock => invalid("another keeper is running in that folder"),
             TryLockError::Error(error) => error,
         })?;
+        crate::disk::require_lasting(directory.as_file())?;
         File::create(self.path.join(&self.label))?;
         directory.as_file().sync_all()?;
         self.lock = Some(directory);

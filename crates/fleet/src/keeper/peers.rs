@@ -119,7 +119,7 @@ impl Call for Contribute {
     type Answer = ();
 }
 
-/// Has a keeper that doesn't vote drop this [deletion](super::overruling) from its journal.
+/// Has a keeper drop this [deletion](super::overruling) from its journal.
 #[derive(Serialize, Deserialize)]
 pub struct Overrule(pub Bytes);
 

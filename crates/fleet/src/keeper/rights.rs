@@ -57,6 +57,7 @@ fn may_commit(role: Role, fact: &Fact) -> bool {
         }
         // Or else the thief of one plan could shut out everybody else.
         (Role::Owner, Body::Revoked(_)) => false,
+        (Role::Owner, Body::Note(_)) => false,
         // The elected keeper commits these at an owner's call, once it has checked that.
         (Role::Owner, Body::StoreDeleted(_) | Body::StoreCleared { .. } | Body::Retention(_)) => {
             false

@@ -133,7 +133,7 @@ async fn with_ledger(
     mut request: Request,
     next: Next,
 ) -> Answer<Response> {
-    // A shelf keeps receipts for the deletions.
+    // A shelf keeps receipts for the deletions and the retention.
     if role == Role::Shelf && ![wire::READ, wire::RECEIPTS].contains(&request.uri().path()) {
         return Err(forbidden(role, "use the ledger").into());
     }
@@ -158,7 +158,7 @@ async fn append(
     for fact in &facts {
         rights::check(&member, fact, &ledger.keeper.inputs).await?;
     }
-    let position = ledger.commit(facts.clone()).await?;
+    let position = ledger.commit(ledger.with_notes(&facts)?).await?;
     ledger.require_kept(&facts, position)?;
     let Voucher { signature, ties } = ledger.vouch(&facts, None, position)?;
     Ok(wire::encode(&Appended { signature, ledger: position, ties }))
@@ -170,7 +170,7 @@ async fn read(
     body: Bytes,
 ) -> Answer<Bytes> {
     let question: wire::Read = wire::decode(&body)?;
-    if role == Role::Shelf && question.topic != Topic::Deletions {
+    if role == Role::Shelf && ![Topic::Deletions, Topic::Retentions].contains(&question.topic) {
         return Err(forbidden(role, "use the ledger").into());
     }
     Ok(wire::encode(&ledger.page(question).await?))

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{BoxFuture, Shared, join_all};
 use tidelock_ledger::{Error, Id, Result};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -45,8 +45,10 @@ pub struct Voter {
     pub cluster: Founding,
     pub etcd: Etcd,
     pub facts: Arc<Facts>,
-    /// When a client first found it serving.
-    pub first_called: std::sync::OnceLock<Instant>,
+    /// Ends when clients need no longer wait for the shelves' receipts. The first client begins it.
+    pub opening: std::sync::OnceLock<Shared<BoxFuture<'static, ()>>>,
+    /// The note that the cluster was founded on copies, if this keeper is to commit that.
+    pub note_of_restore: Option<Bytes>,
     peers: Peers,
     /// Where the journal has lately been, the latest last. It is never empty.
     marks: watch::Sender<VecDeque<Mark>>,
@@ -74,12 +76,14 @@ impl Voter {
         facts: Arc<Facts>,
         peers: Peers,
         mark: Mark,
+        note_of_restore: Option<Bytes>,
     ) -> (Arc<Self>, mpsc::Receiver<Request>) {
         assert_eq!(facts.position(), mark.ledger, "a keeper catches up before it votes");
         let (requests, receiver) = mpsc::channel(WAITING_REQUESTS);
         let voter = Self {
             marks: watch::Sender::new([mark].into()),
-            first_called: Default::default(),
+            opening: Default::default(),
+            note_of_restore,
             confirmed: watch::Sender::new(None),
             current_at: watch::Sender::new(None),
             asked: watch::Sender::default(),

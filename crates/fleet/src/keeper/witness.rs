@@ -11,6 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Error, Result, SkippedJournal, blocking};
 
@@ -49,6 +50,9 @@ pub struct Witness<'a> {
     pub keeper: &'a str,
     pub journal: &'a Path,
     pub facts: &'a Facts,
+    /// The note that its cluster was founded on copies. Until the journal has that, no stamp fits it, or a crash would
+    /// hide the restore.
+    pub awaited_note: Option<Bytes>,
 }
 
 impl Witness<'_> {
@@ -99,8 +103,9 @@ impl Witness<'_> {
 
     fn stamp_at(&self, reached: Position) -> io::Result<Stamp> {
         let file = self.journal.metadata()?;
+        let is_noted = self.facts.lacking(Vec::from_iter(self.awaited_note.clone())).is_empty();
         Ok(Stamp {
-            keeper: self.keeper.into(),
+            keeper: if is_noted { self.keeper.into() } else { String::new() },
             inode: file.ino(),
             born: file.created().ok(),
             reached,

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use rustix::fs::{FsWord, fstatfs, syncfs};
+use rustix::fs::syncfs;
 use serde::{Deserialize, Serialize};
 use tidelock_untrusted::{Directory, invalid, private};
 
@@ -16,8 +16,6 @@ const LABEL: &str = "shelf.json";
 pub const BLOBS: &str = "blobs";
 pub const UPLOADS: &str = "uploads";
 pub const RECEIPTS: &str = "receipts";
-const TMPFS_MAGIC: FsWord = 0x0102_1994;
-const RAMFS_MAGIC: FsWord = 0x8584_58f6;
 const FORMAT: u32 = 1;
 
 pub struct Folder {
@@ -49,11 +47,7 @@ impl Folder {
             TryLockError::WouldBlock => invalid("another shelf is running in that folder"),
             TryLockError::Error(error) => error,
         })?;
-        if [TMPFS_MAGIC, RAMFS_MAGIC].contains(&fstatfs(top.as_file())?.f_type) {
-            return Err(invalid(
-                "its file system is in memory, so a power cut would lose confirmed runs; use a folder on a disk",
-            ));
-        }
+        crate::disk::require_lasting(top.as_file())?;
         claim(&top, &path, plan)?;
         let uploads = top.make_directory(UPLOADS)?;
         // A start needs no write, so that a full or read-only disk still gives its copies.

@@ -119,7 +119,8 @@ impl Shelf {
             never = listener::serve(listener, tls, revocations.gate.clone(), routes, None) => match never {},
             never = revocations.follow(&keepers) => match never {},
             never = announce(keepers.clone(), address) => match never {},
-            never = witness_deletions(witness) => match never {},
+            never = keep_receipts(&witness, Topic::Deletions) => match never {},
+            never = keep_receipts(&witness, Topic::Retentions) => match never {},
             never = shared.disk.keep_trying() => match never {},
             error = watching => error,
         }
@@ -135,10 +136,11 @@ async fn announce(keepers: Client, address: Address) -> Infallible {
     }
 }
 
-/// Keeps a receipt for every deletion, so that keepers which go back to backups bring back no deleted store.
-async fn witness_deletions(keepers: Client) -> Infallible {
+/// Keeps a receipt for every fact of `topic`, so that keepers which go back to backups bring back no deleted store, and
+/// go by no old retention.
+async fn keep_receipts(keepers: &Client, topic: Topic) -> Infallible {
     loop {
-        if let Err(Error::Refused(_)) = keepers.keep_receipts_for(Topic::Deletions).await {
+        if let Err(Error::Refused(_)) = keepers.keep_receipts_for(topic).await {
             tokio::time::sleep(ANNOUNCE_INTERVAL).await;
         }
         tokio::time::sleep(WATCH_INTERVAL).await;

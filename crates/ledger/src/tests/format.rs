@@ -100,9 +100,16 @@ fn facts() -> Vec<Fact> {
         Body::Revoked(Revocation { name: "ann".into(), serial: 9 }),
     ];
     let of_sweep = attempts.chain(of_sweep).map(|body| Fact::of_sweep(sweep, body));
-    let deletion = Deletion { name: "n".into(), by: Some("ann".into()), at_ms: 4, uses: vec![5] };
+    let deletion = Deletion {
+        name: "n".into(),
+        by: Some("ann".into()),
+        at_ms: 4,
+        uses: vec![5],
+        past: Default::default(),
+    };
     let delete_after = Some(std::time::Duration::from_secs(6));
-    let retention = Retention { version: 1, delete_after, kept: vec!["r*".into()] };
+    let retention =
+        Retention { version: 1, delete_after, kept: vec!["r*".into()], succession: None };
     let disagreed = Event::Disagreed { has_other_digest: true, failures: vec!["f".into()] };
     let screen_failed = Event::ScreenFailed { digest: [7; 32], failures: vec!["f".into()] };
     let later = [
@@ -167,6 +174,38 @@ fn measures_follow_that_in_format_3() {
             assert_eq!(Fact::decode(&bytes).unwrap(), fact);
         }
         assert!(Fact::decode(&[&[3], &plain[1..], &[0, 0, 0]].concat()).is_err());
+    }
+}
+
+#[test]
+fn what_keepers_of_0_11_do_not_know_follows_a_fact_that_they_can_hold() {
+    let (mut fleet, mut uses) = (crate::Catalog::default(), crate::Uses::default());
+    let of_store = |body| Fact::of_sweep(Hash::of(b"sweep"), body);
+    let notes = [
+        Note::Founded { founding: 1 }.of_fleet(),
+        Note::Restored { founding: 2 }.of_fleet(),
+        Note::RetentionDoubted { doubt: 3 }.of_fleet(),
+        of_store(Body::Note(Note::Used { number: 4, founding: 1 })),
+        of_store(Body::Note(Note::Idle { activity: 5, since_ms: 6 })),
+    ];
+    let mut pairs = Vec::new();
+    for note in notes {
+        fleet.apply(&note);
+        uses.apply(&note);
+        pairs.push((Fact { sweep: note.sweep, body: Body::Withdrawn { orders: vec![] } }, note));
+    }
+    let deletion = Deletion::new("n".into(), None, 7, &uses, &fleet);
+    let earlier = Deletion { past: Default::default(), ..deletion.clone() };
+    pairs.push((of_store(Body::StoreDeleted(earlier)), of_store(Body::StoreDeleted(deletion))));
+    let setting = Retention { version: 1, ..Retention::default() };
+    let linked = fleet.retentions().replacement(&setting).unwrap();
+    pairs.push((Fact::of_fleet(Body::Retention(setting)), linked));
+
+    let addenda = ["0001", "0102", "0203", "030401", "040506", "01010102", "01030102"];
+    for ((known, new), addendum) in pairs.into_iter().zip(addenda) {
+        assert_eq!(hex(&new.encode()), hex(&known.encode()) + addendum);
+        assert_eq!(Fact::decode(&new.encode()).unwrap(), new);
+        assert!(new.topics().eq(known.topics()) && new.mortal_sweep() == known.mortal_sweep());
     }
 }
 

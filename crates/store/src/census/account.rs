@@ -3,8 +3,10 @@
 use std::collections::HashMap;
 
 use tidelock_inputs::{Hash, Listing};
+use tidelock_ledger::Note;
 use tidelock_ledger::{Body, Fact, Id, Ledger, Order, Reading, Reason, Result, Runs, Topic};
 
+use super::Usage;
 use crate::Definition;
 
 /// Stands for an input. Many sweeps name the same, so each holds 4 bytes for it and not 32.
@@ -29,6 +31,7 @@ pub struct Account {
     /// Each with its build.
     pub standing: Vec<(Id, Option<Number>)>,
     withdrawn: Vec<Id>,
+    pub usage: Usage,
     /// Its definition, its files and its large facts.
     required: Vec<Number>,
     /// The files of layers that were offered, and perhaps never added. A repair may want them.
@@ -104,6 +107,12 @@ impl Account {
                 self.withdrawn.extend(orders);
                 self.withdrawn.sort();
                 self.withdrawn.dedup();
+                let numbers = self.withdrawn.iter().map(|id| u128::from_le_bytes(id.0) as u64);
+                self.usage.orders = numbers.fold(0, u64::wrapping_add);
+            }
+            Body::Note(Note::Used { .. }) => self.usage.is_noted = true,
+            Body::Note(Note::Idle { activity, since_ms }) => {
+                self.usage.idle = Some((activity, since_ms));
             }
             Body::Inputs { listing, .. } => {
                 let files = self.files_of(&listing);

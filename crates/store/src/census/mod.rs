@@ -55,6 +55,22 @@ pub struct StoreEntry {
     pub first_order_ms: Option<u64>,
     pub last_order_ms: Option<u64>,
     pub standing_orders: usize,
+    #[serde(skip)]
+    pub usage: Usage,
+    /// The sweeps that have lost the race for its name. One would inherit the name if it outlasted the store.
+    #[serde(skip)]
+    pub rivals: Vec<Hash>,
+}
+
+/// What keepers have [noted](tidelock_ledger::Note) of a store's use.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// A hash of its withdrawn orders.
+    pub orders: u64,
+    /// Whether they have noted any use of it.
+    pub is_noted: bool,
+    /// The activity and the time in their last note that it was idle.
+    pub idle: Option<(u64, u64)>,
 }
 
 /// All that a census knows.
@@ -181,7 +197,7 @@ impl Census {
 }
 
 impl Counted {
-    fn note(&mut self, fact: Fact) {
+    pub fn note(&mut self, fact: Fact) {
         let Some(sweep) = fact.sweep else { return self.fleet.apply(&fact) };
         match fact.body {
             Body::StoreDeleted(_) => {
@@ -267,6 +283,8 @@ impl Counted {
                     first_order_ms: account.first_order_ms,
                     last_order_ms: account.last_order_ms,
                     standing_orders: account.standing.len(),
+                    usage: account.usage,
+                    rivals: rivals[holders..].iter().map(|&(_, loser, _)| loser).collect(),
                 });
             }
         }

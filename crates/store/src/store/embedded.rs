@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidelock_ledger::{BlobCopy, ByteStream, Content, Cursor, DeletionOrder, Error, Fact, Hash};
-use tidelock_ledger::{Ledger, Page, Result, Shelves, Topic};
+use tidelock_ledger::{CopyMark, Ledger, Page, Result, Shelves, Topic};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -64,6 +64,8 @@ pub struct Salvaged {
 pub struct Embedded {
     pub objects: Arc<dyn Objects>,
     pub log: Arc<dyn Log>,
+    /// Set if this is a fleet's shelf.
+    pub mark: Option<CopyMark>,
     appended: Notify,
     small_topics: Mutex<Excerpt>,
 }
@@ -79,7 +81,7 @@ struct Excerpt {
 
 impl Embedded {
     pub fn new(objects: Arc<dyn Objects>, log: Arc<dyn Log>) -> Self {
-        Self { objects, log, appended: Notify::new(), small_topics: Mutex::default() }
+        Self { objects, log, mark: None, appended: Notify::new(), small_topics: Mutex::default() }
     }
 
     fn small_topics(&self) -> MutexGuard<'_, Excerpt> {
@@ -167,7 +169,10 @@ impl Ledger for Embedded {
 #[async_trait]
 impl Shelves for Embedded {
     async fn store(&self, blob: Content, _is_precious: bool) -> Result<Vec<BlobCopy>> {
-        let copy = BlobCopy::new(SHELF, blob.hash, blob.bytes);
+        let mut copy = BlobCopy::new(SHELF, blob.hash, blob.bytes);
+        if let Some(mark) = self.mark {
+            mark.put_on(&mut copy);
+        }
         self.objects.put(&key_of(&copy), blob).await.map(|()| vec![copy])
     }
 

@@ -219,9 +219,11 @@ impl Store {
 
 /// The bucket at `location` as a fleet's only shelf. Its journal, if it has one, is left alone.
 #[cfg(feature = "fleet")]
-pub fn bucket_as_shelf(location: &str) -> Result<Arc<dyn Shelves>> {
+pub fn bucket_as_shelf(location: &str, fleet: &str) -> Result<Arc<dyn Shelves>> {
     let (objects, log) = bucket::open(location)?;
-    Ok(Arc::new(Embedded::new(objects, log)))
+    let mut shelf = Embedded::new(objects, log);
+    shelf.mark = Some(tidelock_ledger::CopyMark::of_fleet(fleet));
+    Ok(Arc::new(shelf))
 }
 
 impl fmt::Display for Store {

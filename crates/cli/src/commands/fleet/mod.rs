@@ -65,7 +65,8 @@ pub fn shelves_of(plan: &Plan, keepers: &Client) -> Result<Arc<dyn Shelves>> {
 }
 
 fn bucket_of(plan: &Plan) -> Result<Option<Arc<dyn Shelves>>> {
-    Ok(plan.bucket.as_deref().map(tidelock_sweep::bucket_as_shelf).transpose()?)
+    let open = |location| tidelock_sweep::bucket_as_shelf(location, &plan.fleet);
+    Ok(plan.bucket.as_deref().map(open).transpose()?)
 }
 
 pub fn bad_input(problem: impl Display) -> Error {

@@ -51,6 +51,8 @@ pub struct Overview {
     pub keepers: Vec<KeeperLine>,
     /// The keepers that a cluster was founded without, and whose journals have not been merged since.
     skipped_journals: Vec<String>,
+    /// Why the retention deletes nothing, though it is set to.
+    suspended_retention: Option<String>,
     /// The sweeps of which the keepers lack an input.
     incomplete_sweeps: Vec<String>,
     /// The keepers that haven't shown inputs which others have, each with how many.
@@ -118,6 +120,7 @@ impl Overview {
                 Self {
                     revoked,
                     skipped_journals,
+                    suspended_retention: super::stores::suspension_of(&catalog),
                     incomplete_sweeps,
                     short_keepers,
                     audit,
@@ -189,6 +192,9 @@ impl Display for Overview {
                 out,
                 "the journal of keeper {keeper} was skipped, so the ledger may lack facts; bring it back, and if that doesn't end this, see --give-up"
             )?;
+        }
+        if let Some(suspension) = &self.suspended_retention {
+            writeln!(out, "{suspension}")?;
         }
         for sweep in &self.incomplete_sweeps {
             let sweep = Escaped::field(sweep);

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use indicatif::DecimalBytes;
 use tidelock_fleet::audit::{self, StoreReport};
 use tidelock_fleet::{Client, Plan, Role};
-use tidelock_ledger::Ledger;
+use tidelock_ledger::{Catalog, Ledger, Retention as Setting};
 use tidelock_untrusted::Escaped;
 
 use super::mending::as_owner;
@@ -45,23 +45,36 @@ pub struct Delete {
 /// Show or set which stores the keepers delete unasked. By default they delete none
 #[derive(clap::Args)]
 #[command(after_help = "\
-Each setting replaces the one before, with its patterns. A store with a standing order is always kept.
+A pattern stays until --unkeep names it. A store with a standing order is always kept. After the keepers
+have been restored from backups, the retention is suspended until you set it again.
 
 Examples:
-  tidelock fleet retention fleet.json --delete-after 90d --keep 'release-*'
+  tidelock fleet retention fleet.json --delete-after 90d --keep 'release-*,golden'
+  tidelock fleet retention fleet.json --delete-after 90d --unkeep golden
   tidelock fleet retention fleet.json --off")]
 pub struct Retention {
     /// The owner's fleet.json. A reader's will do to show the retention
     plan: PathBuf,
     /// Delete each store that has had no order and no result for this long, such as 90d
-    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "AGE", value_parser = parse_age)]
     delete_after: Option<Duration>,
-    /// Keep the stores whose names match this pattern, in which * is any text
-    #[arg(long, value_name = "PATTERN", requires = "delete_after")]
+    /// Keep the stores whose names match these patterns too, in which * is any text
+    #[arg(long, value_name = "PATTERN,…", value_delimiter = ',', requires = "delete_after")]
     keep: Vec<String>,
+    /// Drop this pattern of an earlier --keep
+    #[arg(long, value_name = "PATTERN", requires = "delete_after")]
+    unkeep: Vec<String>,
     /// Delete no store unasked
     #[arg(long, conflicts_with = "delete_after")]
     off: bool,
+}
+
+/// Refuses the unit `m`, which is minutes, and is easily meant as months.
+fn parse_age(text: &str) -> std::result::Result<Duration, String> {
+    if text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "m") {
+        return Err("write `min` for minutes, or `months`".into());
+    }
+    humantime::parse_duration(text).map_err(|error| error.to_string())
 }
 
 fn as_reader(path: &std::path::Path) -> Result<Client> {
@@ -144,20 +157,21 @@ impl Retention {
         let is_change = self.off || self.delete_after.is_some();
         let keepers = if is_change { as_owner(&self.plan)?.1 } else { as_reader(&self.plan)? };
         let ledger: std::sync::Arc<dyn Ledger> = std::sync::Arc::new(keepers.clone());
-        let retention = until_interrupted(async {
-            let present = ledger.catalog_of_fleet().await.map_err(unanswered)?.retention().clone();
+        let fleet = until_interrupted(async {
+            let fleet = ledger.catalog_of_fleet().await.map_err(unanswered)?;
             if !is_change {
-                return Ok(present);
+                return Ok(fleet);
             }
-            let (version, delete_after) = (present.version + 1, self.delete_after);
-            let wanted = tidelock_ledger::Retention { version, delete_after, kept: self.keep };
-            let present = audit::retain(&keepers, &wanted).await.map_err(unanswered)?;
+            let wanted = self.successor_of(fleet.retentions().merged())?;
+            let fleet = audit::retain(&keepers, &wanted).await.map_err(unanswered)?;
+            let present = fleet.retentions().merged();
             if !present.keeps_all_of(&wanted) || !wanted.keeps_all_of(&present) {
                 let problem = "somebody else has set the retention at the same time";
                 return Err(bad_input(problem).help("look at it, and set it again"));
             }
-            Ok(present)
+            Ok(fleet)
         })?;
+        let retention = fleet.retentions().merged();
         let Some(after) = retention.delete_after else {
             return conclude(Exit::Passed, "no store is deleted unasked");
         };
@@ -173,6 +187,35 @@ impl Retention {
                 Escaped::field(retention.kept.join(" or "))
             );
         }
+        if let Some(suspension) = suspension_of(&fleet) {
+            text = format!("{suspension}. It was: {text}");
+        }
         conclude(Exit::Passed, text)
     }
+
+    fn successor_of(&self, present: Setting) -> Result<Setting> {
+        if let Some(unknown) = self.unkeep.iter().find(|pattern| !present.kept.contains(pattern)) {
+            return Err(bad_input(format_args!("the retention has no pattern {unknown:?}")));
+        }
+        for pattern in &self.keep {
+            audit::pattern_of(pattern).map_err(bad_input)?;
+        }
+        let mut kept = self.keep.clone();
+        for pattern in present.kept.iter().filter(|pattern| !self.unkeep.contains(pattern)) {
+            if let (Err(problem), false) = (audit::pattern_of(pattern), self.off) {
+                let help = "drop it with --unkeep, and give what you meant with --keep";
+                return Err(bad_input(format_args!("the earlier pattern {problem}")).help(help));
+            }
+            kept.push(pattern.clone());
+        }
+        let (version, delete_after) = (present.version + 1, self.delete_after);
+        Ok(Setting { version, delete_after, kept, succession: None })
+    }
+}
+
+/// Says that the retention of `fleet` is suspended, if it is, and why.
+pub(super) fn suspension_of(fleet: &Catalog) -> Option<String> {
+    let cause = audit::suspension(fleet)?;
+    let cause = Escaped::field(&cause);
+    Some(format!("the retention is suspended until `fleet retention` sets it again: {cause}"))
 }

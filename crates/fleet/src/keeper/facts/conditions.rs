@@ -24,7 +24,12 @@ pub struct Conditional {
 
 impl Conditional {
     pub fn new(fact: &Fact, ends: Vec<(Topic, Cursor)>) -> Self {
-        Self { sweep: fact.sweep, ends, fact: fact.encode().into() }
+        Self::of_encoded(fact.sweep, fact.encode().into(), ends)
+    }
+
+    /// Keeps the very bytes of a `fact` about `sweep` that another keeper has encoded.
+    pub fn of_encoded(sweep: Option<Hash>, fact: Bytes, ends: Vec<(Topic, Cursor)>) -> Self {
+        Self { sweep, ends, fact }
     }
 
     /// Returns one record for a block. All of its conditions are judged before any of its facts is added.

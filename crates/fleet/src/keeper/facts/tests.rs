@@ -25,7 +25,13 @@ fn order(of: u8) -> Fact {
 }
 
 fn deletion(of: u8) -> Fact {
-    let deletion = Deletion { name: of.to_string(), by: None, at_ms: 0, uses: Vec::new() };
+    let deletion = Deletion {
+        name: of.to_string(),
+        by: None,
+        at_ms: 0,
+        uses: Vec::new(),
+        past: Default::default(),
+    };
     Fact::of_sweep(sweep(of), Body::StoreDeleted(deletion))
 }
 

@@ -23,7 +23,13 @@ fn drawn_fact(sweep: Hash, random: &mut fastrand::Rng) -> Fact {
 }
 
 fn deletion(sweep: Hash) -> Fact {
-    let deletion = Deletion { name: "name".into(), by: None, at_ms: 0, uses: Vec::new() };
+    let deletion = Deletion {
+        name: "name".into(),
+        by: None,
+        at_ms: 0,
+        uses: Vec::new(),
+        past: Default::default(),
+    };
     Fact::of_sweep(sweep, Body::StoreDeleted(deletion))
 }
 

@@ -4,8 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use tidelock_tests::bucket::Bucket;
 use tidelock_tests::fleet::Node::{Keeper, Shelf, Worker};
-use tidelock_tests::fleet::{Fleet, OWNER, Process, WORKER};
+use tidelock_tests::fleet::{Fleet, Layout, LocalFleet, OWNER, Process, WORKER};
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, make_executable, tiny_bench};
 use tidelock_tests::{Bench, Ended, binary, eventually, execute};
 
@@ -43,11 +44,71 @@ fn one_command_installs_a_machines_roles_as_units_that_systemd_accepts() {
     );
 }
 
+#[test]
+fn no_server_is_installed_on_an_empty_folder_while_its_data_is_in_an_earlier_one() {
+    let fleet = Fleet::plan(Bench::default(), 3, 2);
+    let plan = fleet.local.plan(Shelf(0));
+    let install =
+        || fleet.bench.tidelock(&format!("fleet install --root image {}", plan.display()));
+    let [earlier, own] = ['/', '-'].map(|it| format!("image/var/lib/tidelock{it}shelf"));
+    fs::create_dir_all(fleet.bench.path(&earlier).join("blobs")).unwrap();
+    install().expect(2).says(&format!("the shelf's data is in {earlier}"));
+    assert!(!fleet.bench.path("image/etc").exists());
+    fs::rename(fleet.bench.path(earlier), fleet.bench.path(own)).unwrap();
+    install().expect(0);
+}
+
+#[test]
+fn a_buckets_variables_are_installed_once_and_privately() {
+    let bucket = Some("s3://b/fleet".into());
+    let layout = Layout { bucket, ..LocalFleet::loopback_layout(1, 0).unwrap() };
+    let (fleet, bucket) = (Fleet::plan_as(Bench::default(), &layout), Bucket::start());
+    let install = |secret: &str| {
+        let mut command = fleet.bench.command(["fleet", "install", "--root", "image", WORKER]);
+        bucket.admit(&mut command);
+        execute(command.env("AWS_SECRET_ACCESS_KEY", secret))
+    };
+    install("").expect(2).says("no credentials");
+    install("first").expect(0);
+    install("second").expect(0);
+    let read = |name: &str| fs::read_to_string(fleet.bench.path(format!("image/etc/{name}")));
+    assert!(read("tidelock/worker.env").unwrap().contains("AWS_SECRET_ACCESS_KEY=first\n"));
+    let unit = read("systemd/system/tidelock-worker.service").unwrap();
+    assert!(unit.contains("EnvironmentFile=-/etc/tidelock/worker.env"));
+    assert!(unit.contains("ExecPaths=-%C/tidelock"));
+    let mode = fleet.bench.path("image/etc/tidelock/worker.env").metadata().unwrap().permissions();
+    assert_eq!(mode.mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_keeper_is_not_restarted_beside_a_stranger_or_while_its_vote_is_needed() {
+    let mut fleet = Fleet::plan(Bench::default(), 3, 2).started();
+    fleet.bench.write(".tidelock-inactive", "");
+    upgrade(&mut fleet, 0).expect(2).says("is taken, and not by tidelock-keeper.service");
+    fs::remove_file(fleet.bench.path(".tidelock-inactive")).unwrap();
+    fleet.kill(Keeper(2));
+    fleet.pause(Keeper(1));
+    eventually("it is cut off", || fleet.status().stdout.contains("without a majority"));
+    upgrade(&mut fleet, 0).expect(4).says("must not restart now");
+}
+
+#[test]
+fn a_keeper_refuses_a_folder_in_memory() {
+    let fleet = Fleet::plan(Bench::default(), 1, 2);
+    let script = "mkdir memory && mount -t tmpfs -o mode=700 none memory && \
+                  exec \"$0\" fleet keeper \"$1\" memory";
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    command.arg(fleet.local.plan(Keeper(0))).current_dir(fleet.bench.path(""));
+    execute(&mut command).expect(2).says("its file system is in memory");
+}
+
 /// Installs a keeper in a view of this machine that ends with the command. The test plays systemd: it restarts the
 /// keeper when that is asked for.
 fn upgrade(fleet: &mut Fleet, keeper: usize) -> Ended {
     let bench = &fleet.bench;
-    let systemctl = "#!/bin/sh\n[ $1 = restart ] || exit 0\n\
+    let systemctl = "#!/bin/sh\n[ $1 = is-active ] && [ -e .tidelock-inactive ] && exit 3\n\
+                     [ $1 = restart ] || exit 0\n\
                      touch .tidelock-restart; while [ -e .tidelock-restart ]; do sleep 0.1; done";
     fs::create_dir_all(bench.path(".tidelock-fakes")).unwrap();
     bench.write(".tidelock-fakes/systemctl", systemctl);

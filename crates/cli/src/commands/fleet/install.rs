@@ -2,11 +2,14 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use tidelock_fleet::keeper::{Standing, Status};
 use tidelock_fleet::{Client, Plan, Role, find_program};
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +22,12 @@ use crate::sweeping::until_interrupted;
 const BINARY: &str = "usr/local/bin/tidelock";
 const PLANS: &str = "etc/tidelock";
 const UNITS: &str = "etc/systemd/system";
+/// A unit's folder is this, a hyphen and its role.
+const DATA: &str = "var/lib/tidelock";
+/// By then a program that refuses its plan or its folder has ended.
+const FIRST_LOOK: Duration = Duration::from_secs(1);
+const START_PATIENCE: Duration = Duration::from_secs(30);
+const CONNECT_TIME: Duration = Duration::from_secs(2);
 /// A keeper reads its whole journal at its start.
 const RETURN_PATIENCE: Duration = Duration::from_mins(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,8 +36,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(clap::Args)]
 #[command(after_help = "\
 It needs root, and a keeper needs etcd-server. It writes /usr/local/bin/tidelock, /etc/tidelock and a
-unit for each role. A keeper that serves is restarted only while all the others do, and this returns
+unit for each role. A keeper that votes is restarted only while all the others do, and this returns
 when it serves again. So run it on one keeper after the other to upgrade a fleet that is at work.
+For a fleet with a bucket, the first install copies the AWS_ variables into /etc/tidelock/ROLE.env.
 
 Examples:
   tidelock fleet install keeper-a.json shelf-s1.json
@@ -54,23 +64,28 @@ struct Service {
 impl Install {
     pub fn execute(self) -> Result<Exit> {
         let services = self.services()?;
-        let keeper = services
-            .iter()
-            .map(|service| &service.plan)
-            .find(|plan| plan.member.role == Role::Keeper);
-        let keeper = keeper.filter(|_| self.root.is_none());
         find_program("systemctl", "systemd").map_err(bad_input)?;
-        let mut was_serving = false;
-        if let Some(plan) = keeper {
-            find_program("etcd", "etcd-server").map_err(bad_input)?;
-            was_serving = until_interrupted(may_restart(plan))?;
-        }
-
-        let root = self.root.as_deref().unwrap_or(Path::new("/"));
-        replace(&root.join(BINARY), &fs::read("/proc/self/exe")?, 0o755)?;
+        let (root, mut awaited) = (self.root.as_deref().unwrap_or(Path::new("/")), None);
         for service in &services {
-            let plan = root.join(PLANS).join(format!("{}.json", service.plan.member.role));
-            replace(&plan, &fs::read(&service.path)?, 0o600)?;
+            service.require_no_earlier_folder(root)?;
+        }
+        for service in services.iter().filter(|_| self.root.is_none()) {
+            service.require_own_port()?;
+            if service.plan.member.role == Role::Keeper {
+                find_program("etcd", "etcd-server").map_err(bad_input)?;
+                awaited = until_interrupted(may_restart(service))?.then_some(&service.plan);
+            }
+        }
+        let variables = Result::<Vec<_>>::from_iter(services.iter().map(|it| it.variables(root)))?;
+
+        replace(&root.join(BINARY), &fs::read("/proc/self/exe")?, 0o755)?;
+        for (service, variables) in services.iter().zip(variables) {
+            replace(&service.file(root, "json"), &fs::read(&service.path)?, 0o600)?;
+            if let Some(variables) = variables {
+                let path = service.file(root, "env");
+                replace(&path, variables.as_bytes(), 0o600)?;
+                advise(format_args!("the bucket's AWS_ variables are now in {}", path.display()));
+            }
             replace(&root.join(UNITS).join(service.name()), service.unit.as_bytes(), 0o644)?;
         }
         let names = Vec::from_iter(services.iter().map(Service::name));
@@ -81,9 +96,16 @@ impl Install {
         systemctl(&["daemon-reload"], &[])?;
         systemctl(&["enable"], &names)?;
         systemctl(&["restart"], &names)?;
-        if let Some(plan) = keeper.filter(|_| was_serving) {
-            until_interrupted(until_serving(plan))?;
-        }
+        until_interrupted(async {
+            sleep(FIRST_LOOK).await;
+            for service in &services {
+                service.until_started().await?;
+            }
+            if let Some(plan) = awaited {
+                until_serving(plan).await?;
+            }
+            Ok(())
+        })?;
         conclude(Exit::Passed, format_args!("started {}", names.join(", ")))
     }
 
@@ -147,41 +169,128 @@ impl Service {
     fn name(&self) -> String {
         format!("tidelock-{}.service", self.plan.member.role)
     }
-}
 
-/// Returns the names of the keepers that don't serve.
-async fn absent_keepers(plan: &Plan) -> Result<Vec<String>> {
-    let mut keepers = Client::new(plan).map_err(bad_input)?.keepers().await;
-    keepers.retain(|(_, status)| !status.as_ref().is_ok_and(|status| status.standing.is_serving()));
-    Ok(keepers.into_iter().map(|(name, _)| name).collect())
-}
-
-/// Returns whether the plan's keeper serves. Fails if the fleet would stand still without it.
-async fn may_restart(plan: &Plan) -> Result<bool> {
-    let absent = absent_keepers(plan).await?;
-    if absent.contains(&plan.member.name) {
-        return Ok(false);
+    /// Its plan, or its variables.
+    fn file(&self, root: &Path, extension: &str) -> PathBuf {
+        root.join(PLANS).join(format!("{}.{extension}", self.plan.member.role))
     }
-    if let Some(other) = absent.first() {
+
+    fn is_active(&self) -> bool {
+        systemctl(&["is-active", "--quiet"], &[self.name()]).is_ok()
+    }
+
+    /// Returns `None` for a worker, which has no address.
+    fn is_listening(&self) -> Option<bool> {
+        let server = self.plan.own_server(self.plan.member.role).ok()?;
+        let mut addresses = server.address.to_string().to_socket_addrs().into_iter().flatten();
+        Some(addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIME).is_ok()))
+    }
+
+    /// Refuses to start a server on an empty folder while its data is where an earlier manual had it.
+    fn require_no_earlier_folder(&self, root: &Path) -> Result<()> {
+        let role = self.plan.member.role;
+        let [earlier, own] = ['/', '-'].map(|it| root.join(format!("{DATA}{it}{role}")));
+        let has_data = |folder: &Path| folder.read_dir().is_ok_and(|mut it| it.next().is_some());
+        if role == Role::Worker || has_data(&own) || !has_data(&earlier) {
+            return Ok(());
+        }
+        let (earlier, own) = (earlier.display(), own.display());
+        let problem = format!("the {role}'s data is in {earlier}, and its unit would use {own}");
+        let help = format!("stop the {role}, make its folder {own}, and install again");
+        Err(bad_input(problem).help(help + "; nothing was changed"))
+    }
+
+    /// Refuses if a server that is not the unit's has the port. The unit could not start, and nothing would be upgraded.
+    fn require_own_port(&self) -> Result<()> {
+        if self.is_listening() != Some(true) || self.is_active() {
+            return Ok(());
+        }
+        let (member, name) = (&self.plan.member, self.name());
+        let problem = format!("the port of {member} is taken, and not by {name}");
+        let help = format!(
+            "stop that server, make its folder /{DATA}-{}, and install again; nothing was changed",
+            member.role
+        );
+        Err(bad_input(problem).help(help))
+    }
+
+    /// Returns the bucket's variables as they are now, if the unit needs them and has none. An upgrade keeps the key
+    /// that a unit has, wherever it has that from.
+    fn variables(&self, root: &Path) -> Result<Option<String>> {
+        let runs = || root == Path::new("/") && self.is_active();
+        if self.plan.bucket.is_none() || self.file(root, "env").exists() || runs() {
+            return Ok(None);
+        }
+        super::bucket_of(&self.plan)?;
+        let mut lines = String::new();
+        for (name, value) in std::env::vars_os().filter(|it| it.0.as_bytes().starts_with(b"AWS_")) {
+            let (name, is_plain) =
+                (name.display(), |byte: &u8| byte.is_ascii_graphic() && !b"\\\"'".contains(byte));
+            if !value.as_bytes().iter().all(is_plain) {
+                let path = self.file(root, "env");
+                let help = format!("write the variables into {} yourself", path.display());
+                return Err(bad_input(format_args!("{name} has a space or a quote")).help(help));
+            }
+            lines += &format!("{name}={}\n", value.display());
+        }
+        Ok(Some(lines))
+    }
+
+    async fn until_started(&self) -> Result<()> {
+        let give_up = Instant::now() + START_PATIENCE;
+        while !self.is_active() || self.is_listening() == Some(false) {
+            if Instant::now() > give_up {
+                let (name, role) = (self.name(), self.plan.member.role);
+                return Err(Error::new(Exit::NoResult, format_args!("{name} doesn't run"))
+                    .help(format_args!("see `journalctl -u tidelock-{role}`")));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the status of the plan's keeper if it answers, and the names of the others that don't serve.
+async fn ask_keepers(plan: &Plan) -> Result<(Option<Status>, Vec<String>)> {
+    let (mut own, mut absent) = (None, Vec::new());
+    for (name, status) in Client::new(plan).map_err(bad_input)?.keepers().await {
+        if name == plan.member.name {
+            own = status.ok();
+        } else if !status.is_ok_and(|status| status.standing.is_serving()) {
+            absent.push(name);
+        }
+    }
+    Ok((own, absent))
+}
+
+/// Returns whether the `keeper` can be expected to serve after its restart. Fails if it may have a vote, and the fleet
+/// would stand still without that.
+async fn may_restart(keeper: &Service) -> Result<bool> {
+    let (plan, (own, absent)) = (&keeper.plan, ask_keepers(&keeper.plan).await?);
+    let may_vote = match own {
+        Some(own) => own.standing.is_serving() || own.standing == Standing::CutOff,
+        None => keeper.is_listening() == Some(true),
+    };
+    if let (true, Some(other)) = (may_vote, absent.first()) {
         let problem =
             format!("keeper {other} doesn't serve, so {} must not restart now", plan.member);
         return Err(Error::new(Exit::NoResult, problem)
             .help("bring that one back first; nothing was changed"));
     }
-    Ok(true)
+    Ok(absent.is_empty() || absent.len() < plan.keepers.len() / 2)
 }
 
 async fn until_serving(plan: &Plan) -> Result<()> {
     advise(format_args!("waiting until {} serves again", plan.member));
     let give_up = Instant::now() + RETURN_PATIENCE;
-    while absent_keepers(plan).await?.contains(&plan.member.name) {
+    let is_back = |own: Status| {
+        own.standing.is_serving() && own.version.as_deref() == Some(tidelock_runner::version())
+    };
+    while !ask_keepers(plan).await?.0.is_some_and(is_back) {
         if Instant::now() > give_up {
             let help = "see `journalctl -u tidelock-keeper`, and restart no other keeper meanwhile";
-            return Err(Error::new(
-                Exit::NoResult,
-                format_args!("{} doesn't serve yet", plan.member),
-            )
-            .help(help));
+            let problem = format_args!("{} doesn't serve with this version yet", plan.member);
+            return Err(Error::new(Exit::NoResult, problem).help(help));
         }
         sleep(POLL_INTERVAL).await;
     }

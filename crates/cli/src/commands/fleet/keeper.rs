@@ -15,7 +15,7 @@ It needs etcd-server, and no root. Its folder may be current, old or empty: it c
 votes or answers. If no majority of the keepers is running, it waits for all of them.
 
 Example:
-  tidelock fleet keeper keeper-a.json /var/lib/tidelock/keeper")]
+  tidelock fleet keeper keeper-a.json /var/lib/tidelock-keeper")]
 pub struct Keeper {
     /// The keeper-NAME.json that `fleet plan` wrote
     plan: PathBuf,

@@ -14,7 +14,7 @@ use crate::sweeping::until_signal;
 It needs no root. Whatever its folder holds, the keepers check it before it counts.
 
 Example:
-  tidelock fleet shelf shelf-s1.json /var/lib/tidelock/shelf")]
+  tidelock fleet shelf shelf-s1.json /var/lib/tidelock-shelf")]
 pub struct Shelf {
     /// The shelf-NAME.json that `fleet plan` wrote
     plan: PathBuf,

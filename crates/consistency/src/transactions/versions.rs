@@ -1,7 +1,6 @@
 //! The order of each list's appends, as its longest read shows it, and the reads that no such order explains.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::Isolation;
 use crate::history::{Function, History, Operation, Type};
@@ -41,9 +40,26 @@ pub struct List<'a> {
     appends: Vec<AppendId>,
     longest_read: &'a [Atom],
     longest_reader: Transaction,
+    /// The reads that disagree with the longest.
+    rival_reads: Vec<(Transaction, &'a [Atom])>,
     /// The appends that the longest read shows.
     pub order: Vec<AppendId>,
     pub reads: Vec<Read>,
+}
+
+/// The first of each name at each list.
+#[derive(Default)]
+struct Anomalies(BTreeMap<u32, Vec<Anomaly>>);
+
+impl Anomalies {
+    fn note(&mut self, list: u32, outcome: Result<(), Anomaly>) {
+        if let Err(anomaly) = outcome {
+            let known = self.0.entry(list).or_default();
+            if known.iter().all(|other| other.name != anomaly.name) {
+                known.push(anomaly);
+            }
+        }
+    }
 }
 
 pub struct Read {
@@ -53,28 +69,35 @@ pub struct Read {
 }
 
 impl<'a> Versions<'a> {
-    /// Also returns the first anomaly of each list that has no order. Such a list is left empty, so the others can be checked.
+    /// Also returns each list's first anomaly of each name. The wrong reads and elements are left out, and a list that has no
+    /// order is left empty, so the rest can be checked.
     pub fn of(history: &'a History, isolation: Isolation) -> (Self, Vec<Anomaly>) {
         let mut versions =
             Self { may_be_overtaken: isolation == Isolation::ReadCommitted, ..Self::default() };
-        let mut anomalies = BTreeMap::new();
+        let mut anomalies = Anomalies::default();
         for operation in &history.operations {
             if operation.function == Function::Txn {
                 versions.add(operation, &mut anomalies);
             }
         }
-        for list in 0..versions.lists.len() {
-            if let Entry::Vacant(entry) = anomalies.entry(list as u32)
-                && let Err(anomaly) = versions.put_in_order(list)
-            {
-                entry.insert(anomaly);
+        for list in 0..versions.lists.len() as u32 {
+            let has_order = versions.put_in_order(list, &mut anomalies);
+            let mut reads = std::mem::take(&mut versions.lists[list as usize].reads);
+            reads.retain(|read| {
+                has_order && {
+                    let outcome = versions.check_end(&versions.lists[list as usize], read);
+                    let is_right = outcome.is_ok();
+                    anomalies.note(list, outcome);
+                    is_right
+                }
+            });
+            let list = &mut versions.lists[list as usize];
+            list.reads = reads;
+            if !has_order {
+                (list.appends, list.order) = Default::default();
             }
         }
-        for &list in anomalies.keys() {
-            let List { appends, order, reads, .. } = &mut versions.lists[list as usize];
-            (*appends, *order, *reads) = Default::default();
-        }
-        (versions, anomalies.into_values().collect())
+        (versions, anomalies.0.into_values().flatten().collect())
     }
 
     pub fn operation(&self, transaction: Transaction) -> &'a Operation {
@@ -136,7 +159,7 @@ impl<'a> Versions<'a> {
         Err(self.anomaly(AnomalyKind::Violation, problem, transactions).named(name))
     }
 
-    fn add(&mut self, operation: &'a Operation, anomalies: &mut BTreeMap<u32, Anomaly>) {
+    fn add(&mut self, operation: &'a Operation, anomalies: &mut Anomalies) {
         let transaction = self.transactions.len() as Transaction;
         self.transactions.push(operation);
         self.is_committed.push(operation.outcome == Type::Ok);
@@ -148,11 +171,7 @@ impl<'a> Versions<'a> {
             match step {
                 Step::Append { value, .. } => self.add_append(transaction, list, own, value),
                 Step::Read { list: elements, .. } if operation.outcome == Type::Ok => {
-                    if let Entry::Vacant(entry) = anomalies.entry(list)
-                        && let Err(anomaly) = self.add_read(transaction, list, own, elements)
-                    {
-                        entry.insert(anomaly);
-                    }
+                    anomalies.note(list, self.add_read(transaction, list, own, elements));
                 }
                 Step::Read { .. } => {}
             }
@@ -167,6 +186,7 @@ impl<'a> Versions<'a> {
                 appends,
                 longest_read,
                 longest_reader,
+                rival_reads: Vec::new(),
                 order,
                 reads: Vec::new(),
             });
@@ -221,6 +241,7 @@ impl<'a> Versions<'a> {
             let problem = format!(
                 "two reads of key {key} disagree: T1's begins with {old}, and T2's with {new}"
             );
+            self.lists[list as usize].rival_reads.push((reader, elements));
             return self.violation("incompatible order", problem, &[longest_reader, reader]);
         }
         let list = &mut self.lists[list as usize];
@@ -251,66 +272,104 @@ impl<'a> Versions<'a> {
         Ok(by_value)
     }
 
-    fn put_in_order(&mut self, list: usize) -> Result<(), Anomaly> {
-        let by_value = self.appends_by_value(&self.lists[list])?;
-        let List { key, longest_read, .. } = self.lists[list];
-        for (place, value) in longest_read.iter().enumerate() {
-            let wrong = |name: &str, problem: &str, writer: Option<Transaction>| {
-                let involved = [self.lists[list].first_reader_of(place)].into_iter().chain(writer);
-                self.violation(
-                    name,
-                    format!("T1 read {value} at key {key}{problem}"),
-                    &Vec::from_iter(involved),
-                )
+    /// Returns whether the list's appends have an order.
+    fn put_in_order(&mut self, number: u32, anomalies: &mut Anomalies) -> bool {
+        let list = &self.lists[number as usize];
+        let by_value = match self.appends_by_value(list) {
+            Ok(by_value) => by_value,
+            Err(anomaly) => {
+                anomalies.note(number, Err(anomaly));
+                return false;
+            }
+        };
+        let (key, longest_read, mut has_order) =
+            (list.key, list.longest_read, list.rival_reads.is_empty());
+        for &(reader, elements) in &list.rival_reads {
+            self.appends_in(number, elements, &by_value, &|_| reader, anomalies);
+        }
+        let first_reader = |place| list.first_reader_of(place);
+        let appends = self.appends_in(number, longest_read, &by_value, &first_reader, anomalies);
+        // How many right elements come before each place.
+        let mut right_before = vec![0];
+        for (place, append) in appends.into_iter().enumerate() {
+            right_before.push(right_before[place] + u32::from(append.is_some()));
+            let Some(append) = append.filter(|_| has_order) else { continue };
+            let list = &self.lists[number as usize];
+            let Append { writer, previous, value, .. } = *self.append(append);
+            let wrong = |name: &str, problem: &str, writer: Transaction| {
+                let problem = format!("T1 read {value} at key {key}{problem}");
+                self.violation(name, problem, &[list.first_reader_of(place), writer])
             };
-            let Some(&append) = by_value.get(value) else {
-                return wrong(UNWRITTEN, ", which nobody appended", None);
-            };
-            let Append { writer, previous, is_read, .. } = *self.append(append);
-            if self.operation(writer).outcome == Type::Fail {
-                return wrong("G1a", " from T2, which failed (G1a)", Some(writer));
-            } else if is_read {
-                return wrong("duplicate element", " twice, and T2 appended it once", Some(writer));
-            } else if previous.is_some_and(|previous| !self.append(previous).is_read) {
-                return wrong(
-                    "reordered appends",
-                    ", and not before it what T2 had appended first",
-                    Some(writer),
-                );
+            let outcome = if previous.is_some_and(|previous| !self.append(previous).is_read) {
+                wrong("reordered appends", ", and not before it what T2 had appended first", writer)
             } else if previous.is_none()
-                && let Some(&before) = self.lists[list].order.last()
+                && let Some(&before) = list.order.last()
                 && !self.append(before).is_writers_last
             {
-                return wrong(
-                    "G0",
-                    ", which came between two appends of T2's (G0)",
-                    Some(self.writer(before)),
-                );
-            }
-            self.appends[append as usize].is_read = true;
-            self.is_committed[writer as usize] = true;
-            self.lists[list].order.push(append);
+                wrong("G0", ", which came between two appends of T2's (G0)", self.writer(before))
+            } else {
+                self.appends[append as usize].is_read = true;
+                self.is_committed[writer as usize] = true;
+                self.lists[number as usize].order.push(append);
+                Ok(())
+            };
+            has_order = outcome.is_ok();
+            anomalies.note(number, outcome);
         }
-        self.check_ends_of_reads(&self.lists[list])
+        for read in &mut self.lists[number as usize].reads {
+            read.seen = right_before[read.seen as usize];
+        }
+        has_order
+    }
+
+    /// Returns the append of each of the `elements` that a read of `list` has, unless no read should have it.
+    fn appends_in(
+        &self,
+        list: u32,
+        elements: &[Atom],
+        by_value: &HashMap<&'a Atom, AppendId>,
+        reader_of: &dyn Fn(usize) -> Transaction,
+        anomalies: &mut Anomalies,
+    ) -> Vec<Option<AppendId>> {
+        let (mut appends, mut seen, mut names) = (Vec::new(), HashSet::new(), HashSet::new());
+        for (place, value) in elements.iter().enumerate() {
+            let append = by_value.get(value).copied();
+            let writer = append.map(|append| self.writer(append));
+            let wrong = match writer {
+                None => Some((UNWRITTEN, ", which nobody appended")),
+                Some(writer) if self.operation(writer).outcome == Type::Fail => {
+                    Some(("G1a", " from T2, which failed (G1a)"))
+                }
+                Some(_) if !seen.insert(append) => {
+                    Some(("duplicate element", " twice, and T2 appended it once"))
+                }
+                Some(_) => None,
+            };
+            if let Some((name, problem)) = wrong.filter(|&(name, _)| names.insert(name)) {
+                let problem =
+                    format!("T1 read {value} at key {}{problem}", self.lists[list as usize].key);
+                let involved = Vec::from_iter([reader_of(place)].into_iter().chain(writer));
+                anomalies.note(list, self.violation(name, problem, &involved));
+            }
+            appends.push(append.filter(|_| wrong.is_none()));
+        }
+        appends
     }
 
     /// What a read shows of others must end where one of them ended.
-    fn check_ends_of_reads(&self, list: &List<'_>) -> Result<(), Anomaly> {
-        for &Read { reader, seen } in &list.reads {
-            let Some(&last) = list.order[..seen as usize].last() else { continue };
-            let Append { writer, is_writers_last, .. } = *self.append(last);
-            if writer == reader {
-                let problem = format!("T1 read its own {} too early", self.describe_append(last));
-                return self.violation("future read", problem, &[reader]);
-            } else if !is_writers_last {
-                let problem = format!(
-                    "T1 read T2's {}, and not its next one (G1b)",
-                    self.describe_append(last)
-                );
-                return self.violation("G1b", problem, &[reader, writer]);
-            }
+    fn check_end(&self, list: &List<'_>, &Read { reader, seen }: &Read) -> Result<(), Anomaly> {
+        let Some(&last) = list.order[..seen as usize].last() else { return Ok(()) };
+        let Append { writer, is_writers_last, .. } = *self.append(last);
+        if writer == reader {
+            let problem = format!("T1 read its own {} too early", self.describe_append(last));
+            self.violation("future read", problem, &[reader])
+        } else if !is_writers_last {
+            let problem =
+                format!("T1 read T2's {}, and not its next one (G1b)", self.describe_append(last));
+            self.violation("G1b", problem, &[reader, writer])
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 }
 

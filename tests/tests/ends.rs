@@ -308,6 +308,7 @@ fn failures_that_follow_from_another_are_shown_beneath_it() {
     let follows = Vec::from_iter(found.iter().map(|failure| failure.1.as_str()));
     assert_eq!(follows, [None, Some(&**crash), Some(crash), None, Some(crash)], "{found:?}");
     let lines = ended.stderr.lines().map(str::trim).filter(|line| line.contains(" at "));
+    let lines = lines.filter(|line| !line.starts_with("evidence: "));
     let heads = Vec::from_iter(lines.map(|line| line.split(" at ").next().unwrap()));
     assert_eq!(
         heads[..5],

@@ -328,9 +328,10 @@ fn an_end_that_the_control_has_too_is_known_by_what_it_says_there() {
         let manifest = std::fs::read(bench.path("run/manifest.json")).unwrap();
         serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["signature"].clone()
     };
-    for faults in ["", "{ do: io_error, at: 10s, for: 5s },"] {
-        assert_eq!(signature(faults), "db: exited with 1: bad record");
-    }
+    let plain = signature("");
+    assert_eq!(signature("{ do: io_error, at: 10s, for: 5s },"), plain);
+    let title = tidelock_trace::Failure::title_of(plain.as_str().unwrap());
+    assert_eq!(title, "db: exited with 1: bad record");
 }
 
 #[test]

@@ -348,7 +348,7 @@ fn the_run_ends_at_the_first_failure_and_blames_nothing_that_was_still_to_come()
     let broken = &format!("echo '{assertion}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT");
     for (offence, phrase) in [
         ("exit 1", "exited with 1"),
-        ("sh -c 'kill -ABRT $$'", "{ program: sh, signal: SIGABRT }"),
+        ("sh -c 'kill -ABRT $$'", "{ program: sh, signal: SIGABRT, evidence: "),
         ("( (sleep 0.01; kill -ABRT $BASHPID) & )", "the daemon bash"),
         ("echo panicked", "printed"),
         (broken, "assertion `sane`"),

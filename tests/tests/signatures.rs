@@ -144,7 +144,52 @@ fn a_panic_of_go_is_named_by_the_programs_function_wherever_that_was_built() {
         func elect() { nothing.WriteString("b") }
         func main() { if os.Args[1] == "a" { apply() } else { elect() } }"#;
     let first = two_ways(&bench, "here", "go build db.go", go);
-    assert!(first[0].ends_with("(db.go, in main.apply)"), "{first:#?}");
-    assert!(first[1].ends_with("(db.go, in main.elect)"), "{first:#?}");
+    assert!(first[0].contains("(db.go, in main.apply) [evidence "), "{first:#?}");
+    assert!(first[1].contains("(db.go, in main.elect) [evidence "), "{first:#?}");
     assert_eq!(two_ways(&bench, "there", "go build -trimpath db.go", go), first);
+}
+
+#[test]
+fn durations_addresses_and_uuids_have_one_form_each() {
+    let bench = Bench::default();
+    let of = |words: &str| {
+        let process = format!("{{ path: sh, args: [-c, 'echo \"fatal: {words}\"; exit 1'] }}");
+        signatures(&bench, &process, "")
+    };
+    let first = of("[fd00::c00:9]:80 lost 1b4e28ba-2fa1-11d2-883f-0016d3cca427 after 950ms");
+    assert_eq!(
+        of("[fd00::c00:a]:80 lost 1b4e28ba-fade-11d2-beef-0016d3cca427 after 1m3.5s"),
+        first
+    );
+    assert_ne!(
+        of("[fd00::c00:a]:80 kept 1b4e28ba-fade-11d2-beef-0016d3cca427 after 1m3.5s"),
+        first
+    );
+}
+
+#[test]
+fn an_anomaly_of_transactions_hides_no_other_at_its_key() {
+    let bench = Bench::default();
+    let mut lines = String::new();
+    for (outcome, asked, answered) in [
+        ("fail", r#"["append",1,7]"#, ""),
+        ("ok", r#"["append",1,8]"#, ""),
+        ("ok", r#"["r",1,null]"#, r#"["r",1,[7,8,8]]"#),
+        ("ok", r#"["r",1,null]"#, r#"["r",1,[7]]"#),
+    ] {
+        let answered = if answered.is_empty() { asked } else { answered };
+        for (kind, steps) in [("invoke", asked), (outcome, answered)] {
+            lines +=
+                &format!("history: {{\"type\":\"{kind}\",\"f\":\"txn\",\"value\":[{steps}]}}\n");
+        }
+    }
+    bench.write("lines", lines);
+    bench.write(
+        "client.sh",
+        r#"while read -r line; do echo "$line"; sleep 0.01; done < /scenario/lines"#,
+    );
+    let client = "{ path: sh, args: /scenario/client.sh }";
+    let found = signatures(&bench, client, "{ history: strict_serializable, name: kept }");
+    let names = ["G1a", "duplicate element", "G-single-realtime"];
+    assert_eq!(found, names.map(|name| format!("check `kept`: {name}")));
 }

@@ -211,8 +211,11 @@ fn a_descendant_that_crashes_fails_the_run_unless_it_may() {
         let entries = names.iter().map(|name| format!("{{ program: {name}, crash: true }}"));
         format!("host_option_defaults: {{ allow: [{}] }}", Vec::from_iter(entries).join(", "))
     };
-    script(crashes, "", "").1.expect(1).says("{ program: other, signal: SIGABRT }");
-    script(crashes, "", &allowing(&["other"])).1.expect(1).says("{ program: sh, signal: SIGSEGV }");
+    script(crashes, "", "").1.expect(1).says("{ program: other, signal: SIGABRT, evidence: ");
+    script(crashes, "", &allowing(&["other"]))
+        .1
+        .expect(1)
+        .says("{ program: sh, signal: SIGSEGV, evidence: ");
     // The orphan may crash, unless that leaves its service down for good.
     script(&format!("{crashes} sleep 1d &"), "", &allowing(&["other", "sh"])).1.expect(0);
     script(crashes, "", &allowing(&["other", "sh"])).1.expect(1).says("the daemon sh");

@@ -40,6 +40,16 @@ fn check_signatures<const N: usize>(head: &str, host: &str, rest: &str, cases: [
     }));
 }
 
+/// The same for scripts whose evidence says more than their titles.
+fn check_titles<const N: usize>(cases: [(&str, &str); N]) {
+    check(cases.map(|(script, expected)| {
+        let titles = signatures(script, "", "")
+            .into_iter()
+            .map(|one| tidelock_trace::Failure::title_of(&one));
+        (script.into(), titles.collect(), vec![expected.to_owned()])
+    }));
+}
+
 /// What follows is the answer to a failed write, which only `say` tells of.
 const FAILS_TO_WRITE: &str = "say() { echo \"$@\"; }; python3 -Sc 'import os\ntry: open(\"f\", \"w\")\nexcept OSError: os._exit(0)\nexit(1)' || exec sleep 99\n";
 
@@ -215,36 +225,27 @@ fn an_indented_line_is_heard_unless_it_is_a_part_of_a_stack_or_of_an_error() {
     let ends = |lines: &str| format!("printf '==> starting\\n{lines}\\n'; exit 1");
     let (corrupt, stale) =
         ("db: exited with 1: [ERROR] agent: the log is corrupt", "db: exited with 1: Error: stale");
-    check_signatures(
-        "",
-        "",
-        "",
-        [
-            (
-                &ends(
-                    "    12:00:00 [INFO] agent: up\\n    12:00:00 [ERROR] agent: the log is corrupt",
-                ),
-                corrupt,
-            ),
-            (&ends("\\t[ERROR] agent: the log is corrupt\\n\\t[INFO] agent: leaving"), corrupt),
-            (&ends("  [ERROR] agent: the log is corrupt\\n    while handling an error"), corrupt),
-            (&ends("  two leaders"), "db: exited with 1: two leaders"),
-            (
-                &ends("Error: stale\\n    at error (a.js:1:2) {\\n  code: error"),
-                "db: exited with 1: Error: stale",
-            ),
-            (
-                &ends(
-                    "Error: stale\\n\\ngoroutine 1 [running]:\\nmain.f()\\n\\t/src/panic.go:3 +0x1",
-                ),
-                stale,
-            ),
-            (
-                &ends("lost\\n  File \"error.py\", line 1, in f\\n    raise error"),
-                "db: exited with 1: lost",
-            ),
-        ],
-    );
+    check_titles([
+        (
+            &ends("    12:00:00 [INFO] agent: up\\n    12:00:00 [ERROR] agent: the log is corrupt"),
+            corrupt,
+        ),
+        (&ends("\\t[ERROR] agent: the log is corrupt\\n\\t[INFO] agent: leaving"), corrupt),
+        (&ends("  [ERROR] agent: the log is corrupt\\n    while handling an error"), corrupt),
+        (&ends("  two leaders"), "db: exited with 1: two leaders"),
+        (
+            &ends("Error: stale\\n    at error (a.js:1:2) {\\n  code: error"),
+            "db: exited with 1: Error: stale",
+        ),
+        (
+            &ends("Error: stale\\n\\ngoroutine 1 [running]:\\nmain.f()\\n\\t/src/panic.go:3 +0x1"),
+            stale,
+        ),
+        (
+            &ends("lost\\n  File \"error.py\", line 1, in f\\n    raise error"),
+            "db: exited with 1: lost",
+        ),
+    ]);
 }
 
 #[test]

@@ -249,7 +249,8 @@ fn a_signature_has_a_descendants_reason_and_no_hosts_name() {
         "import os, sys\nsys.stderr.write('free(): invalid pointer\\n'); os.abort()",
     );
     bench.run(&alone("sh", "-c 'python3 /scenario/app.py; true'"), "child", "").expect(1);
-    assert!(signatures(&bench, "child")[0].ends_with("free(): invalid pointer"));
+    let title = tidelock_trace::Failure::title_of(&signatures(&bench, "child")[0]);
+    assert!(title.ends_with("free(): invalid pointer"), "{title}");
     let scenario = "general: { stop_time: 5s }
 hosts: { db: { count: 2, files: { a.py: { text: 1/0 } }, processes: [{ path: python3, args: a.py }] } }";
     bench.run(scenario, "own", "").expect(1);

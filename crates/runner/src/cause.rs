@@ -1,11 +1,13 @@
 //! The parts of a signature: which service failed, where, and with which words. They should be the
 //! same in every run that has the same bug. Whether a run passes depends only on the [`fatal_message`].
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
 use tidelock_protocol::record::{FAULTED_HERE, HISTORY_PREFIX, Status};
+use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::without_numbers;
@@ -29,6 +31,10 @@ const ALARMS: [&str; 2] = [
 ];
 static ALARM: LazyLock<[Regex; 2]> =
     LazyLock::new(|| ALARMS.map(|words| Regex::new(words).expect("valid")));
+static LEAVING: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)\b(aborting|exiting|giving up|shutting down|stopping|terminating)\b")
+        .expect("valid")
+});
 /// Their names say nothing of a service.
 const SHELLS: [&str; 6] = ["sh", "ash", "bash", "dash", "ksh", "zsh"];
 
@@ -42,9 +48,24 @@ pub fn service_name(host: &str, program: &str) -> String {
     }
 }
 
-/// The line of `last_words` that is likeliest to say why `process` came to its `end`.
+/// The line of `last_words` that is likeliest to say why `process` came to its `end`. One that only announces
+/// the end, as `[ERROR] Aborting` does, gives way to the alarm before it.
 pub fn fatal_line<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a str> {
-    find_fatal(last_words, process, end).map(|said| without_stamp(&said.text))
+    let fatal = find_fatal(last_words, process, end)?;
+    let says_why = |said: &&Said| {
+        let mut words = without_stamp(&said.text).split(|letter: char| !letter.is_alphabetic());
+        words.any(|word| !word.is_empty() && !is_alarming(word) && !LEAVING.is_match(word))
+    };
+    let earlier = last_words.iter().rev().skip_while(|&said| !std::ptr::eq(said, fatal));
+    let mut alarms = earlier.filter(|said| !is_of_stack(said) && is_alarming(&said.text));
+    let reason =
+        (LEAVING.is_match(&fatal.text) && !says_why(&fatal)).then(|| alarms.find(says_why));
+    Some(without_stamp(&reason.flatten().unwrap_or(fatal).text))
+}
+
+/// Whether `text` has a word such as `fatal` or `error`.
+pub fn is_alarming(text: &str) -> bool {
+    ALARM.iter().any(|words| words.is_match(text))
 }
 
 /// The lines of `last_words` that give the reason for an `end`: the fatal line, or else the last, with those
@@ -73,7 +94,7 @@ pub fn fatal_message<'a>(
 /// Whether it has a word such as `fatal` or `error`. The names of the `errors` have those too, and don't count.
 pub fn is_alarm(said: &Said, errors: &Regex) -> bool {
     let rest = errors.replace_all(&said.text, "");
-    !is_of_stack(said) && ALARM.iter().any(|words| words.is_match(&rest))
+    !is_of_stack(said) && is_alarming(&rest)
 }
 
 /// The alarm among the `last_words` of `process` that says that its service will end. A later alarm of the same
@@ -87,7 +108,7 @@ pub fn announcement<'a>(last_words: &'a [Said], process: u32, errors: &Regex) ->
 }
 
 /// How long the breath is that ends `at` this time. To print a stack takes none of it.
-fn breath_before(words: &[Said], at: Instant, held_up: Span) -> Span {
+pub fn breath_before(words: &[Said], at: Instant, held_up: Span) -> Span {
     let mut breath = ONE_BREATH + held_up;
     for [earlier, later] in words.array_windows().rev().filter(|[_, later]| later.at <= at) {
         let gap = later.at - earlier.at;
@@ -122,24 +143,17 @@ pub fn mark_details(words: &mut [Said]) {
         above.retain(|&(margin, _)| margin < indentation);
         let is_beneath = above.last().is_some_and(|&(_, has_details)| has_details);
         said.is_detail = (is_beneath || FRAME.is_match(line)) && !line.contains("what(): ");
-        above.push((
-            indentation,
-            is_of_stack(said) || ALARM.iter().any(|words| words.is_match(line)),
-        ));
+        above.push((indentation, is_of_stack(said) || is_alarming(line)));
     }
 }
 
 /// Whether the first breath of these `words` says that the program will end, however long that then takes.
 fn announces_end(words: &[Said]) -> bool {
-    static LEAVING: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?i)\b(aborting|exiting|giving up|shutting down|stopping|terminating)\b")
-            .expect("valid")
-    });
     let mut breath = words.iter().take_while(|said| said.at <= words[0].at + ONE_BREATH);
     breath.any(|said| ALARM[0].is_match(&said.text) || LEAVING.is_match(&said.text))
 }
 
-fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a Said> {
+pub fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a Said> {
     let is_abort = match end.status {
         Status::Exited(_) => false,
         ABORTED => true,
@@ -162,9 +176,11 @@ fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a
     alarming(recent).or(last).or_else(|| alarming(older))
 }
 
-/// Whether it has words, and is neither a detail nor an operation of a history.
-fn is_prose(Said { text: line, is_detail, .. }: &Said) -> bool {
-    !is_detail && line.contains(char::is_alphabetic) && !line.as_bytes().starts_with(HISTORY_PREFIX)
+/// Whether it has words, and is neither a part of a stack nor an operation of a history.
+pub fn is_prose(said @ Said { text: line, .. }: &Said) -> bool {
+    !is_of_stack(said)
+        && line.contains(char::is_alphabetic)
+        && !line.as_bytes().starts_with(HISTORY_PREFIX)
 }
 
 /// The line without the times and ids that a logger has put before it.
@@ -176,6 +192,13 @@ pub fn without_stamp(line: &str) -> &str {
         Regex::new(&stamp).expect("valid")
     });
     &line[STAMP.find(line).map_or(0, |stamp| stamp.end())..]
+}
+
+/// The `text` with `./` for the folder of any host.
+pub fn without_own_folder(text: &str) -> Cow<'_, str> {
+    static HOSTS_OWN: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(&format!("{HOSTS_FOLDER}/[^/ ]+/")).expect("valid"));
+    HOSTS_OWN.replace_all(text, "./")
 }
 
 /// A line as signatures have it.

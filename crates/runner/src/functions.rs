@@ -29,6 +29,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
 use crate::checks::excerpt;
+use crate::evidence::OWN_FRAMES;
 
 /// A compressed section that claims to grow by more than this is not unpacked.
 const MAX_COMPRESSION: u64 = 100;
@@ -46,6 +47,8 @@ pub struct Functions<'a> {
 #[derive(Clone)]
 struct Place {
     function: String,
+    /// The program's functions into which that was inlined, from the innermost. A stripped file has `None`.
+    callers: Option<Vec<String>>,
     activity: Option<String>,
 }
 
@@ -58,7 +61,7 @@ impl<'a> Functions<'a> {
     /// first. A standard library's function counts as if it were inlined into its caller.
     pub fn describe(&self, plan: &HostPlan, frames: &[&str]) -> Result<Option<String>> {
         let Some(&(mut frame)) = frames.first() else { return Ok(None) };
-        let Some(Place { mut function, activity }) = self.place_of(plan, frame)? else {
+        let Some(Place { mut function, activity, .. }) = self.place_of(plan, frame)? else {
             return Ok(Some(format!("at {frame}")));
         };
         for &caller in frames {
@@ -73,6 +76,30 @@ impl<'a> Functions<'a> {
         let file = without_numbers(path.rsplit('/').next().unwrap_or(path));
         let activity = activity.map(|activity| format!(", {}", excerpt(&activity)));
         Ok(Some(format!("in {} ({file}){}", excerpt(&function), activity.unwrap_or_default())))
+    }
+
+    /// Returns the program's next few functions above the one that [`describe`](Self::describe) names. A stripped
+    /// file's are left out, since an edit of any of them would rename it, and so is `main`, which all crashes share.
+    pub fn callers(&self, plan: &HostPlan, frames: &[&str]) -> Result<Vec<String>> {
+        let mut own = Vec::new();
+        for frame in frames {
+            let names = match self.place_of(plan, frame)? {
+                Some(Place { function, callers: Some(callers), .. }) => {
+                    [vec![function], callers].concat()
+                }
+                _ => Vec::from_iter(own.is_empty().then(String::new)),
+            };
+            for name in names {
+                if !is_standard(&name) && !own.contains(&name) {
+                    own.push(name);
+                }
+            }
+            if own.len() >= OWN_FRAMES {
+                break;
+            }
+        }
+        let is_entry = |name: &String| matches!(name.rsplit("::").next(), Some("main" | "_start"));
+        Ok(own.into_iter().take(OWN_FRAMES).take_while(|name| !is_entry(name)).skip(1).collect())
     }
 
     /// Returns `None` if the file of the `frame` is none of the run's inputs, or has no function there.
@@ -104,7 +131,7 @@ impl<'a> Functions<'a> {
 }
 
 /// A function of Rust's or C++'s standard library says nothing of which bug it is.
-fn is_standard(function: &str) -> bool {
+pub fn is_standard(function: &str) -> bool {
     static STANDARD: LazyLock<Regex> = LazyLock::new(|| {
         // Before the namespace may come what a template returns, or the type that has a trait.
         Regex::new(r"^(\w+[*&]* |<+(\w as )?)?(core|std|alloc)::|^__|^_mm").expect("valid")
@@ -114,13 +141,16 @@ fn is_standard(function: &str) -> bool {
 
 fn place_in(file: &[u8], address: u64) -> Option<Place> {
     let elf = &Elf::parse(file).ok()?;
-    let (code, function) = match symbol_at(elf, address) {
-        Some((code, name)) => (code, inlined_at(elf, address).unwrap_or(name)),
-        None => shape_at(elf, address)?,
+    let (code, function, callers) = if let Some((code, name)) = symbol_at(elf, address) {
+        let mut inlined = inlined_at(elf, address).unwrap_or_default().into_iter();
+        (code, inlined.next().unwrap_or(name), Some(inlined.collect()))
+    } else {
+        let (code, name) = shape_at(elf, address)?;
+        (code, name, None)
     };
     let instruction = instructions(elf, code).find(|instruction| address < instruction.next_ip());
     let activity = instruction.and_then(|instruction| activity_of(elf, &instruction));
-    Some(Place { function, activity })
+    Some(Place { function, callers, activity })
 }
 
 /// Returns the code and the name of the function that has `address`.
@@ -142,8 +172,8 @@ fn plain_name(symbol: &str) -> String {
     addr2line::demangle_auto(SUFFIX.replace(symbol, ""), None).into()
 }
 
-/// Returns the innermost function of the program's own at `address`, whether or not it was inlined.
-fn inlined_at(elf: &Elf<'_>, address: u64) -> Option<String> {
+/// Returns the program's own functions at `address`, from the innermost that was inlined there.
+fn inlined_at(elf: &Elf<'_>, address: u64) -> Option<Vec<String>> {
     let load = |id: gimli::SectionId| {
         let packed = elf.section_by_name(id.name())?.compressed_data().ok()?;
         let is_modest = packed.uncompressed_size / MAX_COMPRESSION <= packed.data.len() as u64;
@@ -155,13 +185,12 @@ fn inlined_at(elf: &Elf<'_>, address: u64) -> Option<String> {
     let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
     let context = addr2line::Context::from_dwarf(dwarf).ok()?;
     let mut frames = context.find_frames(address).skip_all_loads().ok()?;
+    let mut names = Vec::new();
     while let Some(frame) = frames.next().ok()? {
-        let name = plain_name(&frame.function?.raw_name().ok()?);
-        if !is_standard(&name) {
-            return Some(name);
-        }
+        names.push(plain_name(&frame.function?.raw_name().ok()?));
     }
-    None
+    names.retain(|name| !is_standard(name));
+    Some(names)
 }
 
 /// Returns the code that the unwinding table has for `address`, and a name for it, unless another function has its shape.

@@ -16,6 +16,7 @@ mod controls;
 mod costs;
 mod coverage;
 mod endings;
+mod evidence;
 mod excerpt;
 mod files;
 mod findings;

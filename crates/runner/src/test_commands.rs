@@ -71,7 +71,7 @@ pub fn judge(
         let killed = killing_of(command);
         let own = host_of(resolved.world(), tally.container).filter(|_| !stands_alone(command));
         let allowances = own.map(|(own, _)| scenario.allowances(own)).unwrap_or_default();
-        let permit = allowances.iter().find(|entry| entry.permits_end(&killed));
+        let permit = allowances.iter().find(|entry| entry.permits_end(&killed, || None));
         let hang = tally.hang(command, run_end);
         let is_missed = hang.is_some() || tally.open > 0 || tally.is_awaited;
         match (permit, hang) {
@@ -81,7 +81,8 @@ pub fn judge(
             (None, Some((at, advice))) => {
                 let signature = excerpt(&format!("test command {command} never ended"));
                 let name = own.map(|(own, _)| resolved.world().name(own).into());
-                let allow = Vec::from_iter(own.map(|_| Allow::for_end(&killed, None).to_string()));
+                let allow =
+                    Vec::from_iter(own.map(|_| Allow::for_end(&killed, None, None).to_string()));
                 let failure =
                     Failure::new(name, Some(at), format!("{signature}{advice}"), signature);
                 failures.push(Failure { allow, ..failure }.undecided());

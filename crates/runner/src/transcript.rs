@@ -16,6 +16,7 @@ use tidelock_trace::summary::{Command, End};
 use tidelock_trace::{Cursor, Lines};
 
 use crate::checks::excerpt;
+use crate::evidence::Evidence;
 use crate::passages::{self, Found, Piece};
 use crate::{Result, cause};
 
@@ -55,6 +56,7 @@ pub struct Report {
     pub gist: String,
     /// Where in the source, if the lines around it say so.
     pub place: Option<passages::SourcePlace>,
+    pub evidence: Evidence,
     /// A correct program can write the same bytes.
     pub is_in_doubt: bool,
     /// The path of the file that got it, if that is unlisted.
@@ -308,14 +310,29 @@ impl Reader {
     }
 
     fn add_report(&mut self, process: u32, found: Found, unlisted: Option<Rc<str>>) {
-        let Found { at, kind, line, gist, place, lacks_exception, is_in_doubt } = found;
+        let Found {
+            at,
+            kind,
+            line,
+            mut gist,
+            mut place,
+            mut evidence,
+            lacks_exception,
+            is_in_doubt,
+        } = found;
         let Process { program, planned, .. } = self.process(process);
         let own = self.reports.entry(process).or_default();
-        own.pop_if(|(last, _)| {
+        let heading = own.pop_if(|(last, _)| {
             (last.kind.reading, last.kind.name) == (Reading::Heading, kind.name)
                 && kind.reading != Reading::Heading
                 && last.unlisted == unlisted
         });
+        // A summary names the innermost frame, which may be a library's, by the folder of one build.
+        if let Some((heading, _)) = heading.filter(|(heading, _)| heading.evidence.has_stack()) {
+            let words = gist.split(' ').take_while(|word| !word.contains(['/', '.', '+']));
+            gist = Vec::from_iter(words).join(" ");
+            (place, evidence) = (heading.place, heading.evidence);
+        }
         let report = Report {
             at,
             process,
@@ -325,6 +342,7 @@ impl Reader {
             line,
             gist,
             place,
+            evidence,
             is_in_doubt,
             unlisted,
         };

@@ -1,11 +1,8 @@
 //! Whether a run passed. Every failure has a signature, which leaves out hosts and times so that
 //! it is the same for runs that failed in the same way. A run's is that of its earliest failure.
 
-use std::sync::LazyLock;
-
-use regex::Regex;
 use tidelock_protocol::Instant;
-use tidelock_protocol::world::{HOSTS_FOLDER, World};
+use tidelock_protocol::world::World;
 use tidelock_scenario::antithesis::TEST_COMMANDS;
 use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
@@ -213,10 +210,8 @@ fn of_the_run(text: &str) -> Failure {
 
 /// Names the hosts behind the addresses in its text, and takes its host's folder out of its signature.
 fn make_portable(failure: &mut Failure, world: World<'_>) {
-    static HOSTS_OWN: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(&format!("{HOSTS_FOLDER}/[^/ ]+/")).expect("valid"));
     name_hosts_in(&mut failure.text, world);
-    failure.signature = HOSTS_OWN.replace_all(&failure.signature, "./").into();
+    failure.signature = crate::cause::without_own_folder(&failure.signature).into();
 }
 
 fn conclude(outcome: Outcome, mut verdict: Verdict) -> Verdict {

@@ -16,7 +16,7 @@ use crate::error::Result;
 use crate::hosts::HostInstance;
 
 /// An entry that is made for a line has at most so many of its characters.
-const QUOTED_CHARACTERS: usize = 120;
+const QUOTED_CHARACTERS: usize = 300;
 
 /// The end of a process, as far as an allowance looks at it.
 pub struct EndFacts<'a> {
@@ -49,7 +49,8 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    pub fn permits_end(&self, end: &EndFacts<'_>) -> bool {
+    /// `evidence` gives the end's fingerprint, and is called only if that matters.
+    pub fn permits_end(&self, end: &EndFacts<'_>, evidence: impl Fn() -> Option<String>) -> bool {
         let entry = &self.entry;
         let is_said = |part| end.last_lines.iter().any(|line| has_part(line, part));
         let is_meant = if entry.crash.is_some() {
@@ -57,14 +58,19 @@ impl Allowance {
         } else {
             entry.status() == Some(end.status) && entry.says.as_ref().is_none_or(is_said)
         };
-        is_meant && entry.applies_to(&end.programs, end.follows_disk_error)
+        is_meant && entry.applies_to(&end.programs, end.follows_disk_error) && entry.fits(evidence)
     }
 
-    pub fn permits_report(&self, report: &ReportFacts<'_>) -> bool {
+    pub fn permits_report(
+        &self,
+        report: &ReportFacts<'_>,
+        evidence: impl Fn() -> Option<String>,
+    ) -> bool {
         let entry = &self.entry;
         let is_quoted = entry.report.as_ref().is_some_and(|part| has_part(report.text, part));
         (entry.crash.is_some() || is_quoted)
             && entry.applies_to(&report.programs, report.follows_disk_error)
+            && entry.fits(evidence)
     }
 
     /// The status of the ends that it may permit, if there are any. The inner `None` stands for all.
@@ -75,7 +81,7 @@ impl Allowance {
 
 impl Allow {
     /// The entry that permits `end`. It quotes `fatal_line`, which is a part of one of the last lines.
-    pub fn for_end(end: &EndFacts<'_>, fatal_line: Option<&str>) -> Self {
+    pub fn for_end(end: &EndFacts<'_>, fatal_line: Option<&str>, evidence: Option<String>) -> Self {
         Self {
             program: end.programs[0].parse().ok(),
             exit: if let Status::Exited(code) = end.status { Some(code) } else { None },
@@ -85,16 +91,18 @@ impl Allow {
                 None
             },
             says: fatal_line.and_then(quote),
+            evidence,
             after: end.follows_disk_error.then_some(After::DiskError),
             ..Self::default()
         }
     }
 
     /// The entry that permits `report`. It quotes `part` of that report's text.
-    pub fn for_report(report: &ReportFacts<'_>, part: &str) -> Self {
+    pub fn for_report(report: &ReportFacts<'_>, part: &str, evidence: String) -> Self {
         Self {
             program: report.programs[0].parse().ok(),
             report: quote(part),
+            evidence: Some(evidence),
             after: report.follows_disk_error.then_some(After::DiskError),
             ..Self::default()
         }
@@ -102,6 +110,10 @@ impl Allow {
 
     fn status(&self) -> Option<Status> {
         self.exit.map(Status::Exited).or(self.signal.map(|signal| Status::Signalled(signal.0)))
+    }
+
+    fn fits(&self, evidence: impl Fn() -> Option<String>) -> bool {
+        self.evidence.is_none() || self.evidence == evidence()
     }
 
     fn applies_to(&self, programs: &[&str], follows_disk_error: bool) -> bool {
@@ -116,8 +128,29 @@ impl ProgramName {
     }
 }
 
-/// The line with `N` for each number, its sign, fraction and exponent included, and one space for each gap.
+/// The line with `N` for each number, one form for each kind of thing that is made of numbers, and one space for each gap.
 pub fn without_numbers(line: &str) -> String {
+    with_plain_compounds(&without_decimals(line))
+}
+
+/// Gives all durations, all IPv6 addresses and all UUIDs one form each, in a `text` that has `N` for each number.
+pub fn with_plain_compounds(text: &str) -> String {
+    static COMPOUNDS: LazyLock<[(Regex, &str); 3]> = LazyLock::new(|| {
+        let groups = "(N|[a-f]{1,4})(:(N|[a-f]{1,4}))*";
+        [
+            (r"\b(N(\.N)?(ns|µs|us|ms|s|m|h))+\b".into(), "Ns"),
+            (format!(r"\b(N|f[a-f]{{3}})(:{groups})?::{groups}\b"), "N::N"),
+            (r"\b(N|[a-f]{8})(-(N|[a-f]{4})){3}-(N|[a-f]{12})\b".into(), "N-N-N-N-N"),
+        ]
+        .map(|(pattern, form): (String, _)| (Regex::new(&pattern).expect("valid"), form))
+    });
+    let plain =
+        |text: String, (compound, form): &(Regex, &str)| compound.replace_all(&text, *form).into();
+    COMPOUNDS.iter().fold(text.into(), plain)
+}
+
+/// The line with `N` for each number, its sign, fraction and exponent included, and one space for each gap.
+fn without_decimals(line: &str) -> String {
     static DECIMAL: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"(^|[\s(\[{=,])[-+]?[0-9]+(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?(\.[0-9])?")
             .expect("valid")
@@ -144,7 +177,8 @@ fn with_plain_gaps(text: &str) -> String {
 
 fn has_part(line: &str, part: &LinePart) -> bool {
     let part = with_plain_gaps(&part.0);
-    [with_plain_gaps, without_numbers, without_digits].iter().any(|form| form(line).contains(&part))
+    let forms = [with_plain_gaps, without_numbers, without_decimals, without_digits];
+    forms.iter().any(|form| form(line).contains(&part))
 }
 
 fn quote(line: &str) -> Option<LinePart> {
@@ -194,7 +228,7 @@ pub fn validate(document: &Document) -> Result<()> {
 }
 
 fn check(entry: &Located<Allow>) -> Result<()> {
-    let Allow { exit, signal, says, report, crash, after, .. } = &entry.value;
+    let Allow { exit, signal, says, report, evidence, crash, after, .. } = &entry.value;
     let subjects = [exit.is_some(), signal.is_some(), report.is_some(), crash.is_some()];
     let (message, help) = if subjects.iter().filter(|&&is_given| is_given).count() != 1 {
         (
@@ -203,8 +237,13 @@ fn check(entry: &Located<Allow>) -> Result<()> {
         )
     } else if *crash == Some(false) {
         ("this entry allows nothing", "delete it")
-    } else if crash.is_some() && (says.is_some() || after.is_some()) {
+    } else if crash.is_some() && (says.is_some() || evidence.is_some() || after.is_some()) {
         ("`crash` goes only with `program`", "to allow less, use `exit`, `signal` or `report`")
+    } else if evidence
+        .as_ref()
+        .is_some_and(|text| text.len() != 8 || u32::from_str_radix(text, 16).is_err())
+    {
+        ("`evidence` takes eight hexadecimal digits", "copy the entry that the failure prints")
     } else if says.is_some() && report.is_some() {
         ("`says` goes with `exit` or `signal`", "put that text in `report`")
     } else if after.is_some() && signal.is_some_and(|signal| signal != Signal::ABORT) {
@@ -248,6 +287,7 @@ mod tests {
             program in program(),
             line in line(),
             status in prop_oneof![any::<u8>().prop_map(Status::Exited), (1..=64_u8).prop_map(Status::Signalled)],
+            fingerprint in "[0-9a-f]{8}",
             after_disk_error: bool,
         ) {
             let can_give_up = matches!(status, Status::Exited(_) | Status::Signalled(6));
@@ -259,25 +299,30 @@ mod tests {
                 is_final_state: true,
                 follows_disk_error: after_disk_error && can_give_up,
             };
-            let allowance = pasted(&Allow::for_end(&end, Some(&line)));
-            prop_assert!(allowance.permits_end(&end));
+            let allowance = pasted(&Allow::for_end(&end, Some(&line), Some(fingerprint.clone())));
+            let evidence = || Some(fingerprint.clone());
+            prop_assert!(allowance.permits_end(&end, evidence));
+            prop_assert!(!allowance.permits_end(&end, || Some("another".into())));
             let status = Status::Exited(u8::from(status == Status::Exited(0)));
             let other = EndFacts { status, ..end };
-            prop_assert!(!allowance.permits_end(&other));
+            prop_assert!(!allowance.permits_end(&other, evidence));
         }
 
         #[test]
         fn the_entry_for_a_report_permits_it_and_no_other(
             program in program(),
             message in line(),
+            fingerprint in "[0-9a-f]{8}",
             follows_disk_error: bool,
         ) {
             let text = format!("panic: {message}");
             let report = ReportFacts { programs: vec![&program], text: &text, follows_disk_error };
-            let allowance = pasted(&Allow::for_report(&report, &text));
-            prop_assert!(allowance.permits_report(&report));
+            let allowance = pasted(&Allow::for_report(&report, &text, fingerprint.clone()));
+            let evidence = || Some(fingerprint.clone());
+            prop_assert!(allowance.permits_report(&report, evidence));
+            prop_assert!(!allowance.permits_report(&report, || Some("another".into())));
             let other = ReportFacts { text: "AssertionError", ..report };
-            prop_assert!(!allowance.permits_report(&other));
+            prop_assert!(!allowance.permits_report(&other, evidence));
         }
     }
 }

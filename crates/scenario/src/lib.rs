@@ -44,7 +44,9 @@ use std::{fs, io};
 
 use tidelock_protocol::{HostId, Instant};
 
-pub use crate::allowances::{Allowance, EndFacts, ReportFacts, without_numbers};
+pub use crate::allowances::{
+    Allowance, EndFacts, ReportFacts, with_plain_compounds, without_numbers,
+};
 pub use crate::chaos::{Course, Untried};
 pub use crate::checks::{Check, Checker, Pattern, Requirement, check_signatures, checker_commands};
 pub use crate::composer::SETUP_PLACE;

@@ -172,6 +172,9 @@ pub struct Failure {
     pub source_line: Option<String>,
 }
 
+/// In a signature, the fingerprint of the evidence follows this.
+const FINGERPRINT: &str = " [evidence ";
+
 impl Failure {
     pub fn new(
         host: Option<String>,
@@ -189,6 +192,20 @@ impl Failure {
             allow: Vec::new(),
             source_line: None,
         }
+    }
+
+    /// Ends its signature, which so far is only a *title*, with the `fingerprint` of further evidence.
+    pub fn add_fingerprint(&mut self, fingerprint: &str) {
+        self.signature += &format!("{FINGERPRINT}{fingerprint}]");
+    }
+
+    /// Returns `signature` without its [fingerprint](Self::add_fingerprint).
+    pub fn title_of(signature: &str) -> String {
+        let parts = signature.rsplit_once(FINGERPRINT).and_then(|(title, rest)| {
+            let (fingerprint, rest) = rest.split_once(']')?;
+            fingerprint.bytes().all(|byte| byte.is_ascii_hexdigit()).then(|| [title, rest].concat())
+        });
+        parts.unwrap_or_else(|| signature.into())
     }
 
     /// The same as a doubt. Its signature says so too, or it would be grouped with what is sure.

@@ -9,7 +9,8 @@ use crate::Span;
 pub const CROWDED_SPAN: Span = Span::from_millis(100);
 
 /// A host records each line that has a cue, with the lines that belong to it, as a *passage*. Those are
-/// the indented lines on either side, and as many others as its cues take.
+/// the indented lines on either side, as many others as its cues take, and all up to an indented line that its
+/// thread writes within [`CROWDED_SPAN`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 // A format describes its types by name, and a strike has a `Cue` too.
 #[serde(rename = "LineCue")]

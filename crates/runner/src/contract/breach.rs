@@ -9,13 +9,15 @@ use tidelock_scenario::{Allow, EndFacts, FinalState, ReportFacts};
 use tidelock_trace::Failure;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::evidence::came_with;
 use super::judgement::Doubt;
 use super::unlisted::{self, Unlisted};
 use super::{Contract, Ending, Role};
 use crate::Result;
-use crate::cause::{self, LAST_MOMENT};
+use crate::cause;
 use crate::checks::excerpt;
 use crate::endings::wrong_state;
+use crate::evidence::Evidence;
 use crate::findings::{Finding, Symptom};
 use crate::transcript::{Report, Said};
 
@@ -26,6 +28,7 @@ pub struct BadEnd<'a> {
     pub(super) ending: Ending<'a>,
     pub facts: EndFacts<'a>,
     pub last_words: &'a [Said],
+    pub evidence: Evidence,
     pub objection: Objection<'a>,
     pub unlisted: Unlisted<'a>,
 }
@@ -37,8 +40,8 @@ pub enum Objection<'a> {
     ErrorUnnamed,
     /// It has named an error of the disk, and then written another to a file that may be a log.
     ErrorOverruled,
-    /// It followed an error of the disk, but is the same in the control, where this is its fatal line.
-    Unprovoked(Option<&'a str>),
+    /// It followed an error of the disk, but is the same in the control, which has this fatal line and this evidence.
+    Unprovoked(Option<&'a str>, &'a Evidence),
 }
 
 pub struct BadReport<'a> {
@@ -54,7 +57,8 @@ impl<'a> BadReport<'a> {
         facts: &ReportFacts<'_>,
         excusing_file: Option<&'a str>,
     ) -> Self {
-        Self { report, entry: Allow::for_report(facts, &report.gist), excusing_file }
+        let entry = Allow::for_report(facts, &report.gist, report.evidence.fingerprint());
+        Self { report, entry, excusing_file }
     }
 }
 
@@ -109,30 +113,19 @@ fn sum_up(rest: impl Iterator<Item = Finding>, listed: &[Finding]) -> Option<Fin
     Some(first)
 }
 
-/// The last report of the service's last second, and the lines of that kind that came with it, such as
-/// a sanitizer's first and its summary. A crash takes only those of the process that crashes.
+/// The last report that the `ending` may have died with, and the rest of the same account.
 /// With `is_filed` these are the reports in unlisted files, and otherwise the rest.
 fn take_dying_reports<'a>(
     ending: &Ending<'_>,
     reports: &mut Vec<BadReport<'a>>,
     is_filed: bool,
 ) -> Vec<BadReport<'a>> {
-    let end = ending.end;
-    let is_last_word = |report: &Report| {
-        (report.planned, report.unlisted.is_some()) == (ending.place, is_filed)
-            && (end.last_second..=end.at).contains(&report.at)
-            && (report.process == ending.id || matches!(end.status, Status::Exited(_)))
-    };
-    let Some(last) = reports.iter().map(|bad| bad.report).rfind(|report| is_last_word(report))
-    else {
+    let is_last_word =
+        |report: &&Report| report.unlisted.is_some() == is_filed && ending.may_die_with(report);
+    let Some(last) = reports.iter().map(|bad| bad.report).rfind(is_last_word) else {
         return Vec::new();
     };
-    let came_with_it = |BadReport { report, .. }: &mut BadReport<'_>| {
-        (report.process, report.kind.name) == (last.process, last.kind.name)
-            && report.unlisted == last.unlisted
-            && (report.at..=report.at + LAST_MOMENT).contains(&last.at)
-    };
-    reports.extract_if(.., came_with_it).collect()
+    reports.extract_if(.., |bad| came_with(bad.report, last)).collect()
 }
 
 fn describe_end(
@@ -153,7 +146,12 @@ fn describe_end(
         bad.last_words.iter().find(quotes_reason).map(|said| cause::without_stamp(&said.text));
     let fatal_line = fatal_line.or_else(|| cause::fatal_line(bad.last_words, id, end));
     // What it has said of the disk is not why it is blamed.
-    let of_control = if let Objection::Unprovoked(line) = bad.objection { line } else { None };
+    let (of_control, mut evidence) = match bad.objection {
+        Objection::Unprovoked(line, evidence) => (line, evidence.clone()),
+        _ => (None, bad.evidence.clone()),
+    };
+    let is_said = |gist: &&str| fatal_line.is_some_and(|line| line.contains(gist));
+    let says = reason.map(|report| report.gist.as_str()).filter(is_said).or(fatal_line);
     let source_place = reason.and_then(|report| report.place.as_ref());
     let reason =
         reason.map(cause::describe_report).or(of_control.or(fatal_line).map(cause::describe_line));
@@ -176,7 +174,8 @@ fn describe_end(
     }
     text.extend(end.backtrace.lines().map(|frame| format!("\n  {frame}")));
 
-    let mut allow = vec![Allow::for_end(&bad.facts, fatal_line).to_string()];
+    let entry = Allow::for_end(&bad.facts, says, Some(bad.evidence.fingerprint()));
+    let mut allow = vec![entry.to_string()];
     allow.extend(reports.iter().map(|bad| bad.entry.to_string()));
     allow.dedup();
     let stays_down = match role {
@@ -189,6 +188,9 @@ fn describe_end(
     let source_line = source_place.map(|place| excerpt(&place.to_string()));
     let mut failure =
         Failure { allow, source_line, ..Failure::new(None, Some(end.at), text, signature) };
+    // An allowed report may have left the place of the last to an earlier one.
+    reports.iter().for_each(|bad| evidence.add(&bad.report.evidence));
+    evidence.complete(&mut failure);
     if end.may_fit_budget {
         failure = failure.undecided();
         failure.text +=
@@ -258,7 +260,7 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         Objection::ErrorOverruled => {
             "; it had named an error of the disk, but then wrote of another"
         }
-        Objection::Unprovoked(_) => {
+        Objection::Unprovoked(..) => {
             "; it had met an error of the disk, but ends alike without that"
         }
     }
@@ -279,6 +281,9 @@ fn describe_report(
     let source_line = report.place.as_ref().map(|place| excerpt(&place.to_string()));
     let mut failure =
         Failure { allow, source_line, ..Failure::new(None, Some(*at), text, signature) };
+    if report.unlisted.is_none() {
+        report.evidence.complete(&mut failure);
+    }
     if let Some(file) = &report.unlisted {
         failure = unlisted::ask(failure, "that line may be data", file);
     } else if let Some(file) = excusing_file {

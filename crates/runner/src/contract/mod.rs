@@ -5,6 +5,7 @@
 mod background;
 mod breach;
 mod ends;
+mod evidence;
 mod jobs;
 mod judgement;
 mod tools;
@@ -26,6 +27,7 @@ pub use self::jobs::Jobs;
 use self::judgement::Judgement;
 use self::unlisted::Unlisted;
 use crate::controls::SoundDisk;
+use crate::evidence::Evidence;
 use crate::findings::Finding;
 use crate::functions::Functions;
 use crate::transcript::Transcript;
@@ -47,12 +49,14 @@ pub struct Contract<'a> {
 struct Unprovoked<'a> {
     id: u32,
     end: &'a End,
-    /// That of the control.
+    /// These two are of the control.
     fatal_line: Option<String>,
+    evidence: Evidence,
 }
 
 /// What a host did in one run.
 struct Conduct<'a> {
+    contract: &'a Contract<'a>,
     summary: &'a HostSummary,
     /// In order of time.
     endings: Vec<Ending<'a>>,
@@ -92,9 +96,10 @@ impl Contract<'_> {
             let overruling = is_named.then(|| conduct.overruling_file(&ending)).flatten();
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
-                (true, false) => Objection::Unprovoked(
-                    unprovoked.as_ref().and_then(|it| it.fatal_line.as_deref()),
-                ),
+                (true, false) => {
+                    let control = unprovoked.as_ref().expect("only that end doesn't give up");
+                    Objection::Unprovoked(control.fatal_line.as_deref(), &control.evidence)
+                }
                 _ if ending.end.is_bus_error || is_named && overruling.is_none() => continue,
                 _ if is_permitted(&|entry| conduct.is_permitted_by(entry, &ending, true)) => {
                     continue;
@@ -105,12 +110,14 @@ impl Contract<'_> {
             };
             let unlisted = conduct.unlisted_files(&ending, gives_up(&ending), self.allowances);
             let unlisted = Unlisted { overruling, ..unlisted };
-            bad_ends.push(BadEnd { ending, facts, last_words, objection, unlisted });
+            let evidence = conduct.evidence_of(&ending)?;
+            bad_ends.push(BadEnd { ending, facts, last_words, evidence, objection, unlisted });
         }
 
         let mut bad_reports = Vec::new();
         conduct.for_unexcused_reports(&gives_up, |report, facts, excusing_file| {
-            if !is_permitted(&|entry| entry.permits_report(facts)) {
+            let evidence = || Some(report.evidence.fingerprint());
+            if !is_permitted(&|entry| entry.permits_report(facts, evidence)) {
                 bad_reports.push(BadReport::new(report, facts, excusing_file));
             }
         });
@@ -131,7 +138,7 @@ impl Contract<'_> {
             )?,
             false => Transcript::default(),
         };
-        Ok(Conduct { summary, endings, owners, passed, transcript })
+        Ok(Conduct { contract: self, summary, endings, owners, passed, transcript })
     }
 
     /// The first of the `open` ends that followed an error of the disk, but comes without that too.
@@ -155,13 +162,19 @@ impl Contract<'_> {
             }));
             let (asked, rest) = waiting.split_at(answered);
             for ending in asked {
-                if let Some(&&Ending { id, end, .. }) =
+                if let Some(&other @ &Ending { id, end, .. }) =
                     failed.iter().find(|other| ending.is_like(other))
                 {
                     let fatal_line =
                         cause::fatal_line(otherwise.transcript.last_words(id, end), id, end)
                             .map(String::from);
-                    return Ok(Some(Unprovoked { id: ending.id, end: ending.end, fatal_line }));
+                    let evidence = otherwise.evidence_of(other)?;
+                    return Ok(Some(Unprovoked {
+                        id: ending.id,
+                        end: ending.end,
+                        fatal_line,
+                        evidence,
+                    }));
                 }
             }
             waiting = rest;
@@ -175,10 +188,10 @@ impl<'a> Conduct<'a> {
     fn is_permitted_by(&self, entry: &Allowance, ending: &Ending<'a>, gives_up: bool) -> bool {
         let owners = self.owners.get(&(ending.id, ending.end.at)).into_iter().flatten();
         let others = owners.map(|owner| Ending { id: owner.id, end: &owner.end, ..*ending });
-        [*ending]
-            .into_iter()
-            .chain(others)
-            .any(|own| entry.permits_end(&self.facts(&own, gives_up)))
+        [*ending].into_iter().chain(others).any(|own| {
+            let evidence = || Some(self.evidence_of(&own).ok()?.fingerprint());
+            entry.permits_end(&self.facts(&own, gives_up), evidence)
+        })
     }
 
     fn facts(&'a self, ending: &Ending<'a>, follows_disk_error: bool) -> EndFacts<'a> {

@@ -123,7 +123,7 @@ impl<'a> Conduct<'a> {
                 has_reported: self.dying_reports(ending, Some(file)).next().is_some(),
                 ..self.facts(ending, gives_up)
             };
-            allowances.iter().any(|entry| entry.permits_end(&facts))
+            allowances.iter().any(|entry| entry.permits_end(&facts, || None))
                 || gives_up && self.names_its_error_with(ending, Some(file))
         };
         // A descendant's last words may be in a file that has been silent since.

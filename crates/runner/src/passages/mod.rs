@@ -1,7 +1,8 @@
 //! Finds the reports in a passage that a host has recorded, by the [table](tidelock_scenario::reports).
 
 mod chains;
-mod place;
+mod frames;
+mod stacks;
 mod text;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,9 +17,11 @@ use tidelock_scenario::reports::{
 
 pub use self::chains::{Catchers, reasons_of_groups};
 use self::chains::{Chains, is_system_error};
-pub use self::place::SourcePlace;
+pub use self::frames::SourcePlace;
+pub use self::stacks::Stacks;
 pub use self::text::plain;
 use self::text::{lines_of, unwrapped, without_chatter};
+use crate::evidence::Evidence;
 
 /// Text that one thread wrote, with the time of the latest cue or change of writer.
 pub struct Piece {
@@ -35,6 +38,7 @@ pub struct Found {
     pub line: String,
     pub gist: String,
     pub place: Option<SourcePlace>,
+    pub evidence: Evidence,
     /// It says that an exception has ended something, but not which.
     pub lacks_exception: bool,
     /// A correct program can write the same bytes.
@@ -74,11 +78,17 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
         }
     }
     let (mut reports, mut known) = (Vec::new(), BTreeSet::new());
-    for findings in readings {
+    let identity = |found: &Found| (found.at, found.line.clone(), found.place.clone());
+    for mut findings in readings {
+        let mut own = BTreeSet::new();
+        findings.reports.retain(|found| {
+            !known.contains(&identity(found))
+                && own.insert((identity(found), found.evidence.clone()))
+        });
+        known.extend(own.into_iter().map(|(identity, _)| identity));
         reports.extend(findings.reports);
         loose_ends.extend(findings.loose_ends);
     }
-    reports.retain(|found| known.insert((found.at, found.line.clone(), found.place.clone())));
     reports.sort_by_key(|found| found.at);
     reports
 }
@@ -121,7 +131,9 @@ fn read(written: &[&Piece], writers: Writers, earlier: &Catchers) -> Findings {
         matches.push(first_match(line, &text[start..with_next]));
         start += line.len() + 1;
     }
-    let passage = Passage { lines: &lines, times: &times, matches: &matches, links, rivals };
+    let stacks = Stacks::of(&lines);
+    let passage =
+        Passage { lines: &lines, times: &times, matches: &matches, stacks: &stacks, links, rivals };
     let mut reports = passage.endings(writers.are_several);
     reports.retain(|found| has_main_thread || found.kind.reading != Reading::Outermost);
     reports.extend((0..lines.len()).filter_map(|number| passage.report_at(number)));
@@ -153,6 +165,7 @@ struct Passage<'a> {
     lines: &'a [&'a str],
     times: &'a [Instant],
     matches: &'a [Option<Match>],
+    stacks: &'a Stacks<'a>,
     /// The numbers of the lines with an exception that is an earlier link of a chain.
     links: BTreeSet<usize>,
     /// Those with one that may just as well be such a link.
@@ -257,7 +270,8 @@ impl Passage<'_> {
             kind,
             line,
             gist,
-            place: SourcePlace::near(self.lines, number),
+            place: None,
+            evidence: Evidence::default(),
             lacks_exception: false,
             is_in_doubt: matches!(kind.reading, Reading::Outermost | Reading::Doubtful),
         })
@@ -278,13 +292,41 @@ impl Passage<'_> {
             Reading::Ending | Reading::Outermost => return None,
             Reading::Exit | Reading::Doubtful => {
                 found.complete_with(if end < line.len() { &line[end..] } else { next });
-                return Some(found).filter(|found| {
-                    found.is_in_doubt || !self.is_of_the_system(number, &found.gist)
-                });
+                if !found.is_in_doubt && self.is_of_the_system(number, &found.gist) {
+                    return None;
+                }
+                if kind.reading == Reading::Exit {
+                    return Some(
+                        self.with_whole_term(found, number + usize::from(end == line.len())),
+                    );
+                }
             }
             _ => {}
         }
-        Some(found)
+        Some(self.with_evidence(found, number))
+    }
+
+    /// Completes an exit value that begins on the line with this `number`. The stack is a part of it, and where its
+    /// lines break depends on their numbers.
+    fn with_whole_term(&self, mut found: Found, number: usize) -> Found {
+        let rest = self.lines.iter().skip(number + 1).take_while(|line| is_indented(line));
+        for line in rest {
+            for text in [&mut found.line, &mut found.gist] {
+                text.extend((!text.ends_with(',')).then_some(" "));
+                *text += line.trim();
+            }
+        }
+        found.evidence.add_message(&[&found.gist]);
+        found
+    }
+
+    /// Gives what was `found` the place and the evidence of the line with this `number`. With no stack, even the
+    /// words that a logger has put before the report count.
+    fn with_evidence(&self, found: Found, number: usize) -> Found {
+        let stacks::Reading { place, mut evidence } =
+            self.stacks.read(number, &|other| self.matches[other].is_some());
+        evidence.add_message(&[if evidence.has_stack() { &found.gist } else { &found.line }]);
+        Found { place, evidence, ..found }
     }
 
     /// The reports of threads and tasks that have ended. Several may write at once, so which exception is
@@ -327,11 +369,11 @@ impl Passage<'_> {
             {
                 let reason = reasons.get(&number).copied();
                 found.complete_with(reason.map_or(exception, |reason| trimmed(self.lines[reason])));
-                let place = SourcePlace::near(self.lines, reason.unwrap_or(number));
-                reports.push(Found { place, ..found });
+                reports.push(self.with_evidence(found, reason.unwrap_or(number)));
             }
         }
-        let silent = waiting.pop_front().or(outermost).and_then(|heading| self.found_at(heading));
+        let silent = waiting.pop_front().or(outermost);
+        let silent = silent.and_then(|line| Some(self.with_evidence(self.found_at(line)?, line)));
         reports.extend(silent.map(|found| Found {
             lacks_exception: true,
             is_in_doubt: true,

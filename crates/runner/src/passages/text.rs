@@ -51,10 +51,13 @@ pub fn unwrapped(written: &[&Piece]) -> (Vec<String>, Vec<Instant>) {
     (without_margins(&lines), times)
 }
 
-/// What a logger has put before and after a frame of Python's is a margin, and is cut from all lines that have it.
+/// What a logger has put before and after a frame is a margin, and is cut from all lines that have it.
 fn without_margins(lines: &[String]) -> Vec<String> {
     static FRAMED: LazyLock<Regex> = LazyLock::new(|| {
-        compile(r#"^(.*?[^ |].*?)(?:(?:  )+\| )?  File "[^"]*", line \d+, in [\w<>]+(.*)$"#)
+        compile(concat!(
+            r#"^(.*?[^ |].*?)(?:(?:  )+\| )?  File "[^"]*", line \d+, in [\w<>]+(.*)$"#,
+            r"|^(\S.*?)(?:(?:\t|    )at \S.*:\d+\)?|\t\S+\.go:\d+ \+0x[0-9a-f]+)()$"
+        ))
     });
     let mut margins: Vec<[&str; 2]> = Vec::new();
     for (_, [left, right]) in lines.iter().filter_map(|line| Some(FRAMED.captures(line)?.extract()))

@@ -21,6 +21,8 @@ pub struct Allow {
     pub says: Option<LinePart>,
     /// A part of a report, such as that of a panic. `N` stands for a number.
     pub report: Option<LinePart>,
+    /// Only if its whole message and its innermost frames have this fingerprint, which the failure prints.
+    pub evidence: Option<String>,
     /// Any crash or report of the program, and an exit within a second of a report. If that ends its service, `restart` must start it again.
     pub crash: Option<bool>,
     /// Only if it gives up after this, though it doesn't name the error.
@@ -40,13 +42,14 @@ pub enum After {
 /// In YAML, on one line.
 impl fmt::Display for Allow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { program, exit, signal, says, report, crash, after, .. } = self;
+        let Self { program, exit, signal, says, report, evidence, crash, after, .. } = self;
         let keys = [
             program.as_ref().map(|name| format!("program: {}", plain_or_quoted(&name.0))),
             exit.map(|code| format!("exit: {code}")),
             signal.map(|signal| format!("signal: {signal}")),
             says.as_ref().map(|part| format!("says: {}", quoted(&part.0))),
             report.as_ref().map(|part| format!("report: {}", quoted(&part.0))),
+            evidence.as_ref().map(|fingerprint| format!("evidence: {}", quoted(fingerprint))),
             crash.map(|crash| format!("crash: {crash}")),
             after.map(|After::DiskError| "after: disk_error".into()),
         ];

@@ -9,7 +9,7 @@ use tidelock_protocol::text::{
     ESCAPE, STRAY_LINE_BYTES, finder, has_wide_units, last_line_start, newline_rest_bytes,
 };
 use tidelock_protocol::world::Cue;
-use tidelock_protocol::world::lifecycle::LineWatch;
+use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch};
 
 use super::cutter::{Cut, first_newline};
 use super::passage::{Line, Passage, Role, for_each_part, is_indented};
@@ -239,6 +239,7 @@ impl Matcher {
                 text: part,
                 role,
                 at: writer.at,
+                held_up: writer.at - writer.at.min(writer.second_began + LAST_WORDS_SPAN),
                 writer: writer.thread,
                 has_siblings: writer.has_siblings,
                 is_alone: place.start == 0,

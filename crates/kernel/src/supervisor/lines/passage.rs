@@ -35,6 +35,8 @@ pub struct Line<'a> {
     pub text: &'a [u8],
     pub role: Option<Role>,
     pub at: Instant,
+    /// For how long faults have held up its service in the last second.
+    pub held_up: Span,
     /// The thread that has finished it.
     pub writer: Tid,
     pub has_siblings: bool,
@@ -124,6 +126,14 @@ pub fn is_indented(mut line: &[u8]) -> bool {
     line.first().is_none_or(u8::is_ascii_whitespace)
 }
 
+/// Whether a `line` that isn't blank is indented, even if a logger has put its own words before it.
+fn has_indentation(line: &[u8]) -> bool {
+    !line.trim_ascii().is_empty()
+        && (is_indented(line)
+            || line.contains(&b'\t')
+            || line.windows(4).any(|part| part == b"    "))
+}
+
 /// Where a `word` with a digit has `quote`: nowhere, inside, at its start, at its end, or as a whole.
 fn likeness(word: &[u8], quote: &[u8]) -> Option<u8> {
     word.iter().any(u8::is_ascii_digit).then(|| {
@@ -187,8 +197,16 @@ impl Passage {
             Some(role) => {
                 is_indented(line.text) && (is_adjacent || role.is_shared && role.takes > 0)
             }
-            None => is_indented(line.text) && is_adjacent,
+            None if is_indented(line.text) && is_adjacent => true,
+            None => self.is_prompt(line) && has_indentation(line.text),
         }
+    }
+
+    /// Whether `line` is of the thread that wrote the latest one, and so soon after the latest cue that it may be a
+    /// part of that report's message or of its stacks.
+    fn is_prompt(&self, line: &Line<'_>) -> bool {
+        self.pieces.last().is_some_and(|&(.., thread)| thread == line.writer)
+            && line.at < self.latest_cue + CROWDED_SPAN + line.held_up
     }
 
     /// Whether `line` is the heading of another report, long after the latest cue.
@@ -206,7 +224,10 @@ impl Passage {
         }
         self.await_writers(line);
         self.lines_between += u8::from(
-            self.awaited.is_empty() && self.holds_until <= line.at && !is_indented(line.text),
+            self.awaited.is_empty()
+                && self.holds_until <= line.at
+                && !is_indented(line.text)
+                && !self.is_prompt(line),
         );
         let may_go_on = self.lines_between <= MAX_LINES_BETWEEN && self.text.len() < 2 * FULL_BYTES;
         if may_go_on {
@@ -300,17 +321,24 @@ impl Passage {
     }
 
     /// The same for the passages of one process that differ only in their numbers, be they decimal or
-    /// hexadecimal, unless `allow` may tell those apart by one of the words that it has `quoted`.
+    /// hexadecimal, unless `allow` may tell those apart by one of the words that it has `quoted`. The digits in a
+    /// frame's names count, as in `main.func2`.
     pub fn fingerprint(&self, quoted: &[Box<[u8]>]) -> u64 {
         let is_letter = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
         let mut shape = Vec::with_capacity(self.text.len());
+        let (mut rest, mut is_in_frame) = (&self.text[..], is_indented(&self.text));
         for word in self.text.chunk_by(|first, second| is_letter(first) == is_letter(second)) {
+            if let Some(newline) = word.iter().rposition(|&byte| byte == b'\n') {
+                is_in_frame = is_indented(&rest[newline + 1..]);
+            }
+            rest = &rest[word.len()..];
             shape.extend(quoted.iter().filter_map(|quote| likeness(word, quote)));
             let digits = word.strip_prefix(b"0x").unwrap_or(word);
             let is_number = digits.iter().any(u8::is_ascii_digit)
                 && digits.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+            let is_name = word[0].is_ascii_alphabetic() && (is_in_frame || rest.starts_with(b"("));
             for &byte in if is_number { b"0" } else { word } {
-                match byte.is_ascii_digit() {
+                match byte.is_ascii_digit() && !is_name {
                     true if shape.last() == Some(&b'0') => {}
                     true => shape.push(b'0'),
                     false => shape.push(byte),

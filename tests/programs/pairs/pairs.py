@@ -1,0 +1,55 @@
+"""Pairs of different bugs of one kind: `pairs.py KIND a|b`."""
+
+import json
+import logging
+import sys
+import threading
+import time
+import traceback
+
+KIND, IS_A = sys.argv[1], sys.argv[2] == "a"
+WHY = "the lease has run out" if IS_A else "a record is missing"
+
+
+def require(holds: bool) -> None:
+    if KIND in ("uncaught", "chain"):
+        raise ValueError("bad state")
+    if KIND == "library":
+        json.loads("x")
+    assert holds
+
+
+def compact() -> None:
+    require(False)
+
+
+def replicate() -> None:
+    require(False)
+
+
+job = compact if IS_A else replicate
+if KIND == "thread":
+    threading.Thread(target=job).start()
+elif KIND == "long":
+    line = {"level": "fatal", "caller": "deep/" * 80, "error": WHY}
+    sys.exit(json.dumps(line))
+elif KIND in ("uncaught", "library"):
+    job()
+else:
+    try:
+        (compact if KIND == "later" else job)()
+    except Exception as error:
+        if KIND == "chain":
+            raise RuntimeError("the job has failed") from error
+        if KIND == "group":
+            raise ExceptionGroup("jobs", [KeyError("page"), error]) from None
+        if KIND == "json":
+            print(json.dumps({"error": traceback.format_exc(), "level": "error"}))
+        elif KIND == "margin":
+            for row in traceback.format_exc().splitlines():
+                logging.error(row)
+        else:
+            logging.exception("the job has failed")
+    if KIND == "later":
+        time.sleep(0.5)
+        sys.exit(WHY)

@@ -80,3 +80,49 @@ for i in $(seq 40); do sleep 0.5; done; : > lock; echo compacting; sleep 5; rm l
     bench.write("db", script.replace("exec sleep 9999", "rm lock"));
     bench.tidelock(&format!("{LIKE} --store fixed")).expect(0).says("\nfixed");
 }
+
+/// Writes a program that does this before it prints `STALE` in this `share` of its runs.
+fn write_reader(bench: &Bench, before: &str, share: f64) {
+    let checks =
+        "checks: [{ must_not_print: STALE, name: fresh }, { must_not_print: SLOW, name: fast }]";
+    bench.write("s.yaml", alone("perl", "-l /scenario/app {seed}") + checks);
+    bench.write("app", format!("$| = 1; {before}; sleep 1; print 'STALE' if rand() < {share}"));
+}
+
+#[test]
+fn trials_that_a_known_failure_has_ended_show_no_fix() {
+    let bench = Bench::default();
+    write_reader(&bench, "1", 1.0);
+    find_bug(&bench);
+    bench.write("known.yaml", "- signature: 'host/perl: exited with 3'");
+    write_reader(&bench, "exit 3", 1.0);
+    let like = format!("{LIKE} --known known.yaml --store");
+    bench.tidelock(&format!("{like} cut")).says("not shown: no trial passed");
+    write_reader(&bench, "exit 3 if $ARGV[0] % 4 == 0", 0.0);
+    bench.tidelock(&format!("{like} fixed")).expect(0).says("more don't count").says("\nfixed");
+}
+
+#[test]
+fn a_known_failure_of_the_same_run_is_not_what_the_fix_is_for() {
+    let bench = Bench::default();
+    write_reader(&bench, "print 'SLOW'", 1.0);
+    find_bug(&bench);
+    bench.write("known.yaml", "- signature: check `fast`");
+    write_reader(&bench, "print 'SLOW' if $ARGV[0] % 4 == 0", 0.0);
+    let like = bench.tidelock(&format!("{LIKE} --known known.yaml --store fixed"));
+    like.expect(0).says("ongoing: check `fast`").says("\nfixed");
+}
+
+#[test]
+fn a_failure_that_the_store_has_from_another_search_refutes_a_fix() {
+    let bench = Bench::default();
+    let app = |fails: &str| {
+        bench.write("s.yaml", alone("sh", "/scenario/app {seed}"));
+        bench.write("app", format!("case $1 in {fails}) exit 3; esac"));
+    };
+    app("*");
+    find_bug(&bench);
+    app("101");
+    bench.tidelock("sweep s.yaml --chaos --seeds 101 --store new").expect(1);
+    bench.tidelock(&format!("{LIKE} --store new")).expect(1).says("\nnot fixed");
+}

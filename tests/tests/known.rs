@@ -188,3 +188,53 @@ fn no_number_of_known_reports_hides_a_new_one() {
         night(&format!("{name}-more"), &more, &format!("--known {name}.st")).expect(1);
     }
 }
+
+#[test]
+fn a_consequence_is_known_only_beside_its_cause() {
+    let bench = Bench::default();
+    let night = |name: &str, server: &str, options: &str| {
+        let scenario = format!(
+            "general: {{ stop_time: 5s }}\nchecks: [{{ must_print: done, name: progress }}]\n\
+             hosts: {{ db: {{ processes: [{{ path: perl, args: [-le, '$| = 1; {server}; sleep'], \
+             expected_final_state: running }}] }} }}"
+        );
+        bench.write(&format!("{name}.yaml"), scenario);
+        hunt(&bench, name, &format!("--runs 12 --keep-going {options}"))
+    };
+    let crashes = "die qq(fatal: no page\\n) if rand() < 0.5";
+    night("old", &format!("{crashes}; print q(done)"), "").expect(1);
+    bench.tidelock("known add known.yaml old.st").expect(0).says("2 added");
+    for (name, list) in [("file", "--known known.yaml"), ("store", "--known old.st")] {
+        let same = format!("{crashes}; sleep 1; print q(done)");
+        night(&format!("{name}-same"), &same, list).expect(0).says("0 new, 2 ongoing");
+        night(&format!("{name}-hangs"), "1", list).expect(1).says("new: check `progress`");
+        night(&format!("{name}-both"), crashes, list).expect(1).says("1 new, 1 ongoing");
+    }
+    bench.tidelock("known add known.yaml file-hangs.st").expect(0).says("1 added");
+    bench.tidelock("results file-both.st --known known.yaml").expect(0);
+}
+
+#[test]
+fn only_an_entry_that_somebody_wrote_stands_for_a_whole_title() {
+    let bench = Bench::default();
+    let night = |name: &str, before: &str, options: &str| {
+        write(&bench, name, "", &format!("{before}; print q(fatal: gone after 950ms); exit 1"));
+        hunt(&bench, name, &format!("--runs 1 {options}"))
+    };
+    night("bare", "1", "").expect(1);
+    bench.tidelock("known add known.yaml bare.st").expect(0);
+    night("more", "print q(error: no page)", "--known known.yaml").expect(1).says("1 new");
+    // As an earlier release wrote it.
+    bench.write("old.yaml", "- signature: 'db/perl: exited with 1: fatal: gone after Nms'");
+    bench.tidelock("results bare.st --known old.yaml").expect(0);
+    bench.tidelock("results more.st --known old.yaml").expect(0).says("has only a title");
+}
+
+#[test]
+fn a_run_that_a_known_failure_may_have_cut_short_shows_no_fix() {
+    let bench = after_one_night();
+    bench.write("known.yaml", "- signature: 'db/perl: exited with 3'");
+    write(&bench, "cut", "", "exit 3; print q(STALE)");
+    let night = hunt(&bench, "cut", "--runs 12 --known known.yaml --known old.st").expect(0);
+    night.says("not seen: check `fresh`\n  it may still be there");
+}

@@ -1,17 +1,18 @@
 //! The failures that a team knows of already: those of an earlier store, or those that a file lists.
 //!
-//! Signatures are compared whole and exactly, so that no entry can stand for more than it says.
+//! What Tidelock lists stands for one signature, evidence included, and a consequence only beside its cause. An entry
+//! that somebody has written with only a title stands for all failures that have that title.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::Regex;
 use serde::Deserialize;
 use tidelock_protocol::lower::exports;
-use tidelock_report::triage::{NotSeen, Record, Triage};
-use tidelock_scenario::stops_at_first_failure;
+use tidelock_report::triage::{Finding, NotSeen, Record, Triage};
+use tidelock_scenario::{stops_at_first_failure, with_plain_compounds};
 use tidelock_sweep::{History, RunResult, State, Sweep};
-use tidelock_trace::Outcome;
+use tidelock_trace::{Failure, Outcome};
 
 use crate::Rate;
 use crate::findings::result_of;
@@ -21,19 +22,81 @@ const HEADER: &str =
 
 #[derive(Clone, Default)]
 pub struct Known {
-    records: BTreeMap<String, Record>,
+    /// By the title, as [`key_of`] gives it.
+    entries: BTreeMap<String, Vec<Entry>>,
+    /// The signatures that are looked for, whatever the entries say.
+    sought: BTreeSet<String>,
     /// Whether the runs that it is applied to end at their first failure.
     are_runs_cut_short: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Entry {
+pub struct Entry {
     signature: String,
+    /// It stands for no failure with further evidence, though its signature is only a title.
+    #[serde(default)]
+    exact: bool,
+    /// If there are any, a run must have had a failure with one of these titles first.
+    #[serde(default)]
+    follows: BTreeSet<String>,
     /// So many runs had it, of so many `runs`.
     failed: Option<u64>,
     runs: Option<u64>,
     note: Option<String>,
+}
+
+/// Returns the title of a `signature`, with its durations and addresses in today's form.
+fn key_of(signature: &str) -> String {
+    with_plain_compounds(&Failure::title_of(signature))
+}
+
+impl Entry {
+    /// Returns the narrowest entry for a `finding` of so many `runs`.
+    pub fn new(finding: &Finding, runs: u64, note: Option<String>) -> Self {
+        let has_rate = finding.runs > 0;
+        Self {
+            signature: finding.signature.clone(),
+            exact: true,
+            follows: finding.causes.iter().map(|cause| Failure::title_of(cause)).collect(),
+            failed: has_rate.then_some(finding.runs),
+            runs: has_rate.then_some(runs),
+            note,
+        }
+    }
+
+    fn is_title(&self) -> bool {
+        Failure::title_of(&self.signature) == self.signature
+    }
+
+    /// Whether it stands for a failure that has its title and this `signature`.
+    fn stands_for(&self, signature: &str) -> bool {
+        self.signature == signature || !self.exact && self.is_title()
+    }
+
+    fn lines(&self) -> Vec<String> {
+        let quoted = |text: &str| tidelock_scenario::to_yaml(&serde_json::json!({ "_": text }));
+        let value = |text: &str| quoted(text)[2..].trim().to_owned();
+        let mut lines = vec![format!("- signature: {}", value(&self.signature))];
+        lines.extend((self.exact && self.is_title()).then(|| "  exact: true".into()));
+        lines.extend((!self.follows.is_empty()).then(|| "  follows:".into()));
+        lines.extend(self.follows.iter().map(|cause| format!("    - {}", value(cause))));
+        if let Some((failed, runs)) = self.failed.zip(self.runs) {
+            lines.extend([format!("  failed: {failed}"), format!("  runs: {runs}")]);
+        }
+        lines.extend(self.note.iter().map(|note| format!("  note: {}", value(note.trim()))));
+        lines
+    }
+}
+
+/// Returns what the `entries` for one failure say together. Where several have a rate or a note, the last counts.
+fn record_of(entries: &[&Entry]) -> Record {
+    let mut latest_first = entries.iter().rev();
+    Record {
+        before: latest_first.clone().find_map(|entry| Some([entry.failed?, entry.runs?])),
+        note: latest_first.find_map(|entry| entry.note.clone()),
+        is_by_title: false,
+    }
 }
 
 impl Known {
@@ -44,38 +107,38 @@ impl Known {
             serde_saphyr::from_str_with_options(text.trim_start_matches('\u{feff}'), options)
                 .map_err(|error| error.to_string())?;
         let mut known = Self::default();
-        for Entry { signature, failed, runs, note } in entries.unwrap_or_default() {
-            let before = match (failed, runs) {
-                (None, None) => None,
-                (Some(failed), Some(runs)) if failed <= runs && runs <= u32::MAX.into() => {
-                    Some([failed, runs])
+        for entry in entries.unwrap_or_default() {
+            match (entry.failed, entry.runs) {
+                (None, None) => {}
+                (Some(failed), Some(runs)) if failed <= runs && runs <= u32::MAX.into() => {}
+                _ => {
+                    return Err(format!(
+                        "`failed` and `runs` of {:?} make no rate",
+                        entry.signature
+                    ));
                 }
-                _ => return Err(format!("`failed` and `runs` of {signature:?} make no rate")),
-            };
-            known.records.insert(signature, Record { before, note });
+            }
+            known.add(entry);
         }
         Ok(known)
     }
 
     /// Returns every failure of those runs that `triage` is about.
     pub fn from_runs(triage: &Triage) -> Self {
-        let of_runs = triage.findings.iter().filter(|finding| finding.runs > 0);
-        let records = of_runs.map(|finding| {
-            (
-                finding.signature.clone(),
-                Record { before: Some([finding.runs, triage.runs]), note: None },
-            )
-        });
-        Self { records: records.collect(), are_runs_cut_short: false }
+        let mut known = Self::default();
+        for finding in triage.findings.iter().filter(|finding| finding.runs > 0) {
+            known.add(Entry::new(finding, triage.runs, None));
+        }
+        known
+    }
+
+    fn add(&mut self, entry: Entry) {
+        self.entries.entry(key_of(&entry.signature)).or_default().push(entry);
     }
 
     /// Where both have a rate or a note for one failure, that of `later` counts.
     pub fn merge(&mut self, later: Self) {
-        for (signature, Record { before, note }) in later.records {
-            let record = self.records.entry(signature).or_default();
-            *record =
-                Record { before: before.or(record.before), note: note.or(record.note.take()) };
-        }
+        later.entries.into_values().flatten().for_each(|entry| self.add(entry));
     }
 
     /// Returns the same list, to be applied to the runs of `sweep`.
@@ -83,21 +146,67 @@ impl Known {
         Self { are_runs_cut_short: stops_at_first_failure(&sweep.definition.text), ..self }
     }
 
-    pub fn forget(&mut self, signatures: &Regex) {
-        self.records.retain(|signature, _| !signatures.is_match(signature));
+    /// Returns those of a run's `failures` that a fix is meant for: the ones that aren't listed, or else all.
+    /// None of those is known from now on.
+    pub fn seek(&mut self, failures: &[String]) -> Vec<String> {
+        let mut sought = Vec::from_iter(self.unlisted(failures).cloned());
+        if sought.is_empty() {
+            sought = failures.into();
+        }
+        self.sought.extend(sought.iter().cloned());
+        sought
     }
 
-    pub fn record(&self, signature: &str) -> Option<&Record> {
-        self.records.get(signature)
+    fn entries_for(&self, signature: &str) -> Vec<&Entry> {
+        if self.entries.is_empty() || self.sought.contains(signature) {
+            return Vec::new();
+        }
+        let alike = self.entries.get(&key_of(signature)).into_iter().flatten();
+        alike.filter(|entry| entry.stands_for(signature)).collect()
+    }
+
+    /// Returns what the list says of a failure, even if that is only as a consequence.
+    pub fn record(&self, signature: &str) -> Option<Record> {
+        let entries = self.entries_for(signature);
+        let is_by_title = Failure::title_of(signature) != signature
+            && entries.iter().any(|entry| entry.signature != signature);
+        (!entries.is_empty()).then(|| Record { is_by_title, ..record_of(&entries) })
+    }
+
+    /// Whether the list has this failure, in a run that has had the `earlier` ones.
+    pub fn lists(&self, signature: &str, earlier: &[String]) -> bool {
+        let has_had = |cause: &String| earlier.iter().any(|other| key_of(other) == key_of(cause));
+        let mut entries = self.entries_for(signature).into_iter();
+        entries.any(|entry| entry.follows.is_empty() || entry.follows.iter().any(has_had))
+    }
+
+    /// Returns those of a run's `failures`, which begin with the earliest, that the list lacks.
+    fn unlisted<'a>(&self, failures: &'a [String]) -> impl Iterator<Item = &'a String> {
+        let places = (0..failures.len()).filter(|&at| !self.lists(&failures[at], &failures[..at]));
+        places.map(|place| &failures[place])
+    }
+
+    /// Returns those of a run's `failures` that keep it from counting as known.
+    pub fn news<'a>(&self, failures: &'a [String]) -> Vec<&'a String> {
+        if self.are_runs_cut_short {
+            failures.iter().collect()
+        } else {
+            self.unlisted(failures).collect()
+        }
     }
 
     /// Whether the run has two results, or a failure that is not known, or one that its screen had and its exact run
     /// lacks. A named error is no failure.
     pub fn is_exceeded_by(&self, history: &History) -> bool {
-        // A command may end while a screen's failure is being confirmed.
-        let is_new = |failure: &&String| history.disagreement().is_some() || !self.excuses(failure);
+        // A command may end while a screen's failure is being confirmed. The order of those is unknown.
+        let unconfirmed = Vec::from_iter(history.unconfirmed_failures().into_iter().cloned());
+        let is_new = |failure: &String| {
+            history.disagreement().is_some()
+                || self.are_runs_cut_short
+                || !self.lists(failure, &unconfirmed)
+        };
         match (history.state(), result_of(history)) {
-            _ if history.unconfirmed_failures().iter().any(is_new) => true,
+            _ if unconfirmed.iter().any(is_new) => true,
             (State::Finished(_) | State::Unreachable(_), Some(result)) => !self.covers(result),
             _ => history.has_failed(),
         }
@@ -105,8 +214,8 @@ impl Known {
 
     /// The same, but a named error counts too, unless it is known.
     pub fn is_news(&self, history: &History) -> bool {
-        let mut failures = result_of(history).into_iter().flat_map(|result| &result.failures);
-        self.is_exceeded_by(history) || failures.any(|signature| !self.excuses(signature))
+        self.is_exceeded_by(history)
+            || result_of(history).is_some_and(|result| !self.news(&result.failures).is_empty())
     }
 
     fn covers(&self, result: &RunResult) -> bool {
@@ -117,34 +226,39 @@ impl Known {
             Outcome::Failed if !failures.is_empty() => {}
             Outcome::Failed | Outcome::Unchecked | Outcome::Interrupted => return false,
         }
-        failures.iter().all(|signature| self.excuses(signature))
+        self.news(failures).is_empty()
     }
 
-    /// Whether a run may have this failure and still count as known.
-    pub fn excuses(&self, signature: &str) -> bool {
-        !self.are_runs_cut_short && self.records.contains_key(signature)
-    }
-
-    /// Adds to `triage` the known failures that it lacks, and what limits the comparison.
-    pub(crate) fn add_absent(&self, triage: &mut Triage) {
+    /// Adds to `triage` the known failures that it lacks, and what limits the comparison. Any other failure may have
+    /// ended a run before those could show, so only its `passes` count against them.
+    pub(crate) fn add_absent(&self, triage: &mut Triage, passes: u64) {
         let seen = Vec::from_iter(triage.findings.iter().map(|finding| finding.signature.as_str()));
-        let absent =
-            self.records.iter().filter(|(signature, _)| !seen.contains(&signature.as_str()));
-        let not_seen = absent.map(|(signature, record)| {
-            let before = record.before.filter(|_| !is_outdated(signature, &seen));
-            let now = Rate { failures: 0, runs: triage.runs };
+        let mut absent = BTreeMap::<_, Vec<_>>::new();
+        for (title, entries) in &self.entries {
+            let alike = Vec::from_iter(seen.iter().filter(|other| key_of(other) == *title));
+            let is_absent = |entry: &&Entry| {
+                !self.sought.contains(&entry.signature)
+                    && !alike.iter().any(|other| entry.stands_for(other))
+            };
+            for entry in entries.iter().filter(is_absent) {
+                absent.entry(&entry.signature).or_default().push(entry);
+            }
+        }
+        let not_seen = absent.into_iter().map(|(signature, entries)| {
+            let known = record_of(&entries);
+            let before = known.before.filter(|_| !is_outdated(signature, &seen));
+            let now = Rate { failures: 0, runs: passes };
             let chance = before.map(|[failures, runs]| now.chance_if_same_as(Rate { failures, runs }));
             let odds = match chance {
-                Some(chance) => crate::odds::of_absence(triage.runs, chance),
+                Some(chance) => crate::odds::of_absence(passes, triage.runs - passes, chance),
                 None if is_outdated(signature, &seen) => {
-                    "it can't be matched, since it has an address or a line's number, or names no anomaly. \
+                    "it can't be matched, since it has an address or a line's number, or names no anomaly or place. \
                      A new failure may be this one"
                         .into()
                 }
                 None => format!("in none of {} runs, and its rate is unknown", triage.runs),
             };
-            let (signature, known) = (signature.clone(), record.clone());
-            NotSeen { signature, standing: "not_seen", known, chance, odds }
+            NotSeen { signature: signature.clone(), standing: "not_seen", known, chance, odds }
         });
         triage.not_seen = Some(not_seen.collect());
         triage.are_runs_cut_short = self.are_runs_cut_short
@@ -152,36 +266,30 @@ impl Known {
     }
 }
 
-/// Whether `signature` is tied to one build of a program, as earlier releases made them, or is that of a history before
-/// they named anomalies. `seen` are today's.
+/// Whether `signature` is tied to one build of a program, as earlier releases made them, or lacks the anomaly or the
+/// place that one of today's has. Those are `seen`.
 fn is_outdated(signature: &str, seen: &[&str]) -> bool {
     static PLACE: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r" at \S*0x[0-9a-f]+|[^N](:\d+|, line \d+)\)+( could not be decided)?$")
             .expect("valid")
     });
-    let names_anomaly =
-        |other: &&str| other.strip_prefix(signature).is_some_and(|rest| rest.starts_with(": "));
-    PLACE.is_match(signature) || signature.starts_with("check `") && seen.iter().any(names_anomaly)
+    let sequel = if signature.starts_with("check `") { ": " } else { " (" };
+    let says_more =
+        |other: &&str| other.strip_prefix(signature).is_some_and(|rest| rest.starts_with(sequel));
+    PLACE.is_match(signature) || seen.iter().any(says_more)
 }
 
 /// Returns the `text` of a file of known failures with more entries. Its comments stay.
-pub fn with_entries<'a>(text: &str, entries: impl Iterator<Item = (&'a str, Record)>) -> String {
+pub fn with_entries(text: &str, entries: &[Entry]) -> String {
     let newline = if text.contains("\r\n") { "\r\n" } else { "\n" };
     let mut text = if text.is_empty() { [exports::SCENARIO, HEADER].concat() } else { text.into() };
     let first_item =
         text.lines().find(|line| line.trim_start().starts_with('-') && !line.starts_with("---"));
     let margin = " ".repeat(first_item.map_or(0, |line| line.len() - line.trim_start().len()));
     text.extend((!text.ends_with('\n')).then_some(newline));
-    for (signature, Record { before, note }) in entries {
-        let quoted = |text: &str| tidelock_scenario::to_yaml(&serde_json::json!({ "_": text }));
-        let field = |name: &str, text: &str| format!("{name}{}", quoted(text)[1..].trim_end());
-        let mut lines = vec![format!("- {}", field("signature", signature))];
-        if let Some([failed, runs]) = before {
-            lines.extend([format!("  failed: {failed}"), format!("  runs: {runs}")]);
-        }
-        lines.extend(note.map(|note| format!("  {}", field("note", note.trim()))));
-        text.extend(lines.into_iter().map(|line| format!("{margin}{line}{newline}")));
-    }
+    text.extend(
+        entries.iter().flat_map(Entry::lines).map(|line| format!("{margin}{line}{newline}")),
+    );
     text
 }
 
@@ -198,11 +306,13 @@ mod tests {
             "\u{feff}---\r\n  - signature: old # ours\r\n",
             "- { signature: old }",
         ] {
-            let record = Record { before: Some([1, 2]), note: Some("see #7".into()) };
-            let text = with_entries(start, [(odd, record)].into_iter());
+            let causes = [odd.repeat(20)].into();
+            let finding = Finding { signature: odd.into(), runs: 1, causes, ..Finding::default() };
+            let text = with_entries(start, &[Entry::new(&finding, 2, Some("see #7".into()))]);
             let known = Known::parse(&text).unwrap();
             assert_eq!(known.record(odd).unwrap().before, Some([1, 2]), "{text}");
-            assert_eq!(known.excuses("old"), start.contains("old"), "{text}");
+            assert!(known.lists(odd, &[odd.repeat(20)]) && !known.lists(odd, &[]), "{text}");
+            assert_eq!(known.lists("old", &[]), start.contains("old"), "{text}");
         }
         assert!(Known::parse("").is_ok() && Known::parse("# nothing\n").is_ok());
         assert!(Known::parse("- signatur: a").is_err());

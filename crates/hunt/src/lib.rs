@@ -25,7 +25,7 @@ use tidelock_sweep::{Choice, RunName};
 pub use crate::exposure::{Baseline, Exposure, Kinds, OldTrial};
 pub use crate::fresh::FreshSeeds;
 pub use crate::grep::Query;
-pub use crate::known::{Known, with_entries};
+pub use crate::known::{Entry, Known, with_entries};
 pub use crate::like::Like;
 pub use crate::odds::{Comparison, Rate};
 pub use crate::search::Search;

@@ -22,7 +22,9 @@ pub struct Comparison {
     pub now: Rate,
     /// So many of those runs failed only in other ways, which may be the same bug.
     pub failed_otherwise: u64,
-    /// So many of them had a check that was not decided, and may have hidden the bug.
+    /// So many more had only known failures, which may have cut them short, and so show nothing.
+    pub failed_as_known: u64,
+    /// So many of those runs had a check that was not decided, and may have hidden the bug.
     pub undecided: u64,
     /// So many more gave no result, and may be the very ones that fail.
     pub lost: u64,
@@ -78,12 +80,14 @@ fn luck(chance: f64) -> String {
 }
 
 /// Says what it shows that none of so many `runs` had a failure, which an unchanged rate gives with this `chance`.
-pub(crate) fn of_absence(runs: u64, chance: f64) -> String {
+/// The `others` did not pass, and so show nothing.
+pub(crate) fn of_absence(runs: u64, others: u64, chance: f64) -> String {
     let (verdict, luck) = match chance {
         ..DOUBT => ("fixed, or at least rarer", luck(chance)),
         _ => ("it may still be there", format!("{:.0}% of the time", 100.0 * chance)),
     };
-    format!("{verdict}: an unchanged rate would give none in {runs} runs {luck}")
+    let which = if others > 0 { "passing " } else { "" };
+    format!("{verdict}: an unchanged rate would give none in {runs} {which}runs {luck}")
 }
 
 impl fmt::Display for Rate {
@@ -125,6 +129,12 @@ impl fmt::Display for Comparison {
             None => writeln!(f, "before: one run failed, and the rate is unknown")?,
         }
         writeln!(f, "now:    {now}")?;
+        if let left_out @ 1.. = self.failed_as_known {
+            writeln!(
+                f,
+                "        {left_out} more don't count, since a known failure may have cut them short"
+            )?;
+        }
         let chance = before.map_or(1.0, |before| at_worst.chance_if_same_as(before));
         let unchanged = format!("an unchanged rate would give so few failures {}", luck(chance));
         match (now.failures > 0, chance < DOUBT, before) {
@@ -142,6 +152,7 @@ impl fmt::Display for Comparison {
                 writeln!(f, "not shown: {failed_otherwise} failed in other ways")?
             }
             _ if undecided > 0 => writeln!(f, "not shown: {undecided} left a check undecided")?,
+            _ if now.runs == 0 => return write!(f, "not shown: no trial passed"),
             _ if !has_passed => {
                 writeln!(f, "not shown: the trials did not test all that they must")?
             }

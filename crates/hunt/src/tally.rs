@@ -37,9 +37,9 @@ pub struct Goal {
 
 impl Goal {
     pub fn is_met_by(&self, signatures: &[String]) -> bool {
-        signatures
-            .iter()
-            .filter(|signature| !self.known.excuses(signature))
+        self.known
+            .news(signatures)
+            .into_iter()
             .any(|it| self.signatures.as_ref().is_none_or(|wanted| wanted.is_match(it)))
     }
 }
@@ -72,7 +72,7 @@ struct Totals {
     failed_as_known: u64,
     /// Those that had no failure, and yet did not pass.
     undecided: u64,
-    /// What struck in each of the runs that gave a result.
+    /// What struck in each of the runs that gave a result, unless it had only known failures.
     struck: Vec<Kinds>,
     branches: u64,
     /// The processor time of the runs that are charged, including those of earlier invocations.
@@ -128,12 +128,14 @@ impl Tally {
     }
 
     pub fn compared_with(&self, before: Option<&Baseline>, has_passed: bool) -> Comparison {
-        let Totals { rate: now, failed_otherwise, undecided, .. } = self.totals;
+        let Totals { rate, failed_otherwise, failed_as_known, undecided, .. } = self.totals;
+        let now = Rate { runs: rate.runs - failed_as_known, ..rate };
         let lost = self.without_result();
         Comparison {
             before: before.map(Baseline::rate),
             now,
             failed_otherwise,
+            failed_as_known,
             undecided,
             lost,
             has_passed,
@@ -237,9 +239,11 @@ impl Tally {
         rate.failures == 0 && unmet.is_new_failure(&self.goal.known)
     }
 
-    /// Returns all the runs that the hunt has ever chosen. One with no result may be the very one that fails.
+    /// Returns all the runs that the hunt has ever chosen, and every other that has failed in its store. One with no
+    /// result may be the very one that fails.
     pub fn runs_in(&self, survey: &Survey) -> Vec<Arc<History>> {
-        survey.values().filter(|history| self.strategy.owns(&history.name)).collect()
+        let has_failed = |run: &History| run.has_failed() || self.goal.known.is_news(run);
+        survey.values().filter(|run| self.strategy.owns(&run.name) || has_failed(run)).collect()
     }
 
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it has been resumed.
@@ -271,12 +275,15 @@ impl Tally {
             let is_wanted =
                 matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
             totals.rate.runs += 1;
-            totals.struck.push(Kinds::in_run(&result.tested));
             totals.rate.failures += u64::from(is_wanted);
             let has_failed_otherwise = !is_wanted && !result.failures.is_empty();
             let is_news = self.goal.known.is_news(history);
             totals.failed_otherwise += u64::from(has_failed_otherwise && is_news);
-            totals.failed_as_known += u64::from(has_failed_otherwise && !is_news);
+            if has_failed_otherwise && !is_news {
+                totals.failed_as_known += 1;
+            } else {
+                totals.struck.push(Kinds::in_run(&result.tested));
+            }
             let is_undecided = result.failures.is_empty() && result.outcome != Outcome::Passed;
             totals.undecided += u64::from(!is_wanted && is_undecided);
             totals.branches += u64::from(!history.name.branches.is_empty());

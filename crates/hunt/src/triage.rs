@@ -1,12 +1,12 @@
 //! Sorts a store's runs by their failures. All but the examples comes from the ledger, in one pass.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidelock_report::triage::{Finding, Novelty, SharedFault, SmallestRun, Triage};
 use tidelock_sweep::{History, RunResult, State, Sweep};
-use tidelock_trace::Digest;
+use tidelock_trace::{Digest, Outcome};
 
 use crate::Known;
 use crate::findings::{Unmet, replay_command, result_of};
@@ -29,28 +29,43 @@ struct Group {
     runs: u64,
     /// What it follows from in all its runs so far.
     follows: Option<String>,
+    /// What it follows from in each run that the known failures don't account for. `None` stands for nothing.
+    unlisted: BTreeSet<Option<String>>,
     /// In how many of them each kind has struck.
     faults: BTreeMap<String, u64>,
     smallest: BTreeMap<Size, Arc<History>>,
 }
 
-/// Whether another failure came first, the kinds of fault, and the processor time. The digest settles a tie.
-type Size = (bool, usize, u64, Digest);
+/// Whether it is known in that run, whether another failure came first, the kinds of fault, and the processor time.
+/// The digest settles a tie.
+type Size = (bool, bool, usize, u64, Digest);
 
 impl Group {
-    fn add(&mut self, signature: &str, history: &Arc<History>, result: &RunResult) {
+    fn add(
+        &mut self,
+        signature: &str,
+        history: &Arc<History>,
+        result: &RunResult,
+        is_listed: bool,
+    ) {
         let (cause, struck) = (result.consequences.get(signature), &result.tested.faults);
         if self.runs == 0 {
             self.follows = cause.cloned();
         }
         self.runs += 1;
+        self.unlisted.extend((!is_listed).then(|| cause.cloned()));
         self.follows.take_if(|follows| Some(&*follows) != cause);
         for kind in struck {
             *entry(&mut self.faults, kind) += 1;
         }
         if matches!(history.state(), State::Finished(_)) {
-            let size =
-                (result.failures[0] != signature, struck.len(), result.cpu_us, result.digest);
+            let size = (
+                is_listed,
+                result.failures[0] != signature,
+                struck.len(),
+                result.cpu_us,
+                result.digest,
+            );
             self.smallest.insert(size, history.clone());
             if self.smallest.len() > SAMPLED_RUNS {
                 self.smallest.pop_last();
@@ -85,26 +100,28 @@ impl Sorted {
         known: Option<&Known>,
     ) -> Self {
         let (mut groups, mut struck) = (BTreeMap::<String, Group>::new(), BTreeMap::new());
-        let mut triage = Triage::default();
+        let (mut triage, mut passes, mut has_news) = (Triage::default(), 0, false);
         for history in histories {
             let Some(result) = result_of(&history) else { continue };
             triage.runs += 1;
+            passes += u64::from(result.outcome == Outcome::Passed);
+            has_news |= known.is_some_and(|known| !known.news(&result.failures).is_empty());
             for kind in &result.tested.faults {
                 *entry(&mut struck, kind) += 1_u64;
             }
-            for signature in &result.failures {
-                entry(&mut groups, signature).add(signature, &history, result);
+            for (place, signature) in result.failures.iter().enumerate() {
+                let is_listed =
+                    known.is_some_and(|known| known.lists(signature, &result.failures[..place]));
+                entry(&mut groups, signature).add(signature, &history, result, is_listed);
             }
         }
-        if let Some(known) = known
-            && unmet.is_failure()
-            && groups.keys().all(|signature| known.excuses(signature))
-        {
+        if known.is_some() && unmet.is_failure() && !has_news {
             groups.extend(unmet.signatures().map(|signature| (signature, Group::default())));
         }
         let findings = groups.into_iter().map(|(signature, group)| {
             let shared_faults = shared_faults(&group, &struck, triage.runs);
-            let record = known.map(|known| known.record(&signature).cloned());
+            let record =
+                known.map(|known| known.record(&signature).filter(|_| group.unlisted.is_empty()));
             let finding = Finding {
                 standing: record.as_ref().map(|record| match record {
                     Some(_) => Novelty::Ongoing,
@@ -114,8 +131,9 @@ impl Sorted {
                 signature,
                 runs: group.runs,
                 follows: group.follows,
+                causes: group.unlisted.into_iter().collect::<Option<_>>().unwrap_or_default(),
                 shared_faults,
-                smallest: group.smallest.first_key_value().map(|(&(_, _, cpu_us, digest), run)| {
+                smallest: group.smallest.first_key_value().map(|(&(.., cpu_us, digest), run)| {
                     SmallestRun {
                         seed: run.name.seed,
                         seed_text: run.name.seed.to_string(),
@@ -135,7 +153,7 @@ impl Sorted {
         let samples;
         (triage.findings, samples) = findings.into_iter().unzip();
         if let Some(known) = known {
-            known.add_absent(&mut triage);
+            known.add_absent(&mut triage, passes);
         }
         Self { triage, samples }
     }

@@ -35,6 +35,9 @@ pub struct Finding {
     pub known: Option<Record>,
     /// The signature of the failure from which it follows in all those runs.
     pub follows: Option<String>,
+    /// The signatures of the failures from which it follows, if it has such a cause in each run where it isn't known.
+    #[serde(skip)]
+    pub causes: Vec<String>,
     /// The kinds of fault that struck in most of those runs, the most telling first.
     pub shared_faults: Vec<SharedFault>,
     pub smallest: Option<SmallestRun>,
@@ -61,6 +64,9 @@ pub struct Record {
     /// So many runs had it, of so many.
     pub before: Option<[u64; 2]>,
     pub note: Option<String>,
+    /// An entry has only its title, and so stands for other failures too.
+    #[serde(skip)]
+    pub is_by_title: bool,
 }
 
 #[derive(Serialize)]
@@ -219,6 +225,9 @@ impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some([failures, runs]) = self.before {
             write!(f, "; before, in {failures} of {runs}")?;
+        }
+        if self.is_by_title {
+            write!(f, "; its entry has only a title, so delete that and add it again")?;
         }
         self.note.iter().try_for_each(|note| write!(f, "; {}", Escaped::field(note)))
     }

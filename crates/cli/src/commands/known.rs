@@ -3,8 +3,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tidelock_hunt::findings::Unmet;
-use tidelock_hunt::{Known, Sorted, with_entries};
-use tidelock_report::triage::{Finding, Record, Triage};
+use tidelock_hunt::{Entry, Known, Sorted, with_entries};
+use tidelock_report::triage::{Finding, Triage};
 use tidelock_untrusted::{Escaped, drafts, parent_of};
 
 use crate::error::{Error, Exit, Result};
@@ -56,12 +56,11 @@ impl Add {
         })?;
         let mut chosen = self.choose(&triage)?;
         chosen.retain(|finding| finding.known.is_none());
-        let entries = chosen.iter().map(|finding| {
-            let before = (finding.runs > 0).then_some([finding.runs, triage.runs]);
-            (finding.signature.as_str(), Record { before, note: self.note.clone() })
-        });
-        let text = with_entries(&text, entries);
-        let has_all = |read: Known| chosen.iter().all(|finding| read.excuses(&finding.signature));
+        let entry = |finding: &&Finding| Entry::new(finding, triage.runs, self.note.clone());
+        let text = with_entries(&text, &Vec::from_iter(chosen.iter().map(entry)));
+        let has_all = |read: Known| {
+            chosen.iter().all(|finding| read.lists(&finding.signature, &finding.causes))
+        };
         if !Known::parse(&text).is_ok_and(has_all) {
             let problem = format_args!("can't add to the list in {}", self.file.display());
             let help = "begin each entry with `- ` on a line of its own, and have no `[` or `...`";

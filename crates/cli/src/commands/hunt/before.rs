@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Baseline, FreshSeeds, Goal, Like, OldTrial, Strategy};
+use tidelock_hunt::{Baseline, FreshSeeds, Goal, Known, Like, OldTrial, Strategy};
 use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of, first_strikes};
 use tidelock_scenario::Course;
 use tidelock_sweep::RunName;
@@ -23,16 +23,17 @@ const SHARE: u32 = 3;
 /// A worker for fewer hosts than this would mostly wait.
 const HOSTS_PER_WORKER: usize = 64;
 
-/// How the failing run was made, and a pattern for its failures. This needs none of its programs.
-pub fn read(run: &Path) -> Result<(Recipe, Regex)> {
+/// How the failing run was made, and a pattern for the failures that are to be fixed, which are no longer `known`.
+/// This needs none of its programs.
+pub fn read(run: &Path, known: &mut Known) -> Result<(Recipe, Regex)> {
     let (recipe, manifest) = if run.is_file() {
         Bundled::open(run).map(|bundle| (bundle.recipe, bundle.manifest))?
     } else {
         let manifest = Manifest::read_even_if_digest_only(run)?;
         (Recipe::in_folder(run, &manifest)?, manifest)
     };
-    let signatures =
-        Vec::from_iter(manifest.verdict.signatures().iter().map(|it| regex::escape(it)));
+    let sought = known.seek(&manifest.verdict.signatures());
+    let signatures = Vec::from_iter(sought.iter().map(|signature| regex::escape(signature)));
     if signatures.is_empty() {
         let problem = format_args!("{} did not fail", run.display());
         return Err(

@@ -183,8 +183,7 @@ impl Hunt {
     }
 
     fn check_fix(&self, mut scenario: Scenario, run: &Path, mut known: Known) -> Result<Exit> {
-        let (recipe, signatures) = before::read(run)?;
-        known.forget(&signatures);
+        let (recipe, signatures) = before::read(run, &mut known)?;
         // The run may be from a hunt with `--known`.
         if !stops_at_first_failure(recipe.scenario.text()) {
             let outlasting = self.settings.load(&self.scenario)?.outlasting_failures()?;

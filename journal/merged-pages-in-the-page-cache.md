@@ -14,5 +14,6 @@ The figures are single runs of a debug build, on a loaded machine. 100 hosts hav
 
 That room only moves the point at which parking begins, and never the one at which a run is given up.
 
-**Giving up.** The merged pages must not fit, must have come back four times over, and their faults at 100 µs each must outweigh twice the guests' own time. The true wait was not used, since it grows with the machine's other load.
+**Giving up.** The merged pages must not fit, must have come back four times over or for a minute, and their faults at 100 µs each must outweigh twice the guests' own time. The true wait was not used, since it grows with the machine's other load.
+The minute came second: on a busy disk a run made only 79,000 faults in 140 s, and would have crawled for ten minutes first.
 The guests' faults are read only while the merged pages may not fit, in at most a fiftieth of one processor.

@@ -18,13 +18,16 @@ const LOOK_SHARE: u32 = 50;
 /// A page that comes back shows that more than itself have been sent away, or soon will be.
 const PAGES_A_FAULT: u64 = 8;
 /// A run is given up if its guests wait for the disk so many times as long as they compute, while the merged pages come
-/// back several times over.
+/// back several times over, or for a whole [`LONG_WAIT`].
 const MAX_WAIT_FACTOR: u32 = 2;
 const MAX_TURNOVERS: u64 = 4;
 /// What a major fault takes on a quick disk. The true wait would also count the machine's other load.
 const FAULT_TIME: Duration = Duration::from_micros(100);
 /// Fewer faults than this are soon over.
 const MIN_THRASHING_FAULTS: u64 = 1 << 18;
+/// On a slow disk they are not, so this time with at least so many faults is judged too.
+const LONG_WAIT: Duration = Duration::from_secs(60);
+const MIN_SLOW_FAULTS: u64 = 1 << 14;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Situation {
@@ -49,6 +52,7 @@ pub(crate) struct Refaults {
     next_look: Option<Instant>,
     /// Since the merged pages last fitted, or thrashing was last ruled out.
     recent: Usage,
+    recent_since: Option<Instant>,
     /// What [`Self::look`] was told then.
     merged_bytes: u64,
     restless_pages: u64,
@@ -77,7 +81,7 @@ impl Refaults {
             self.known.clear();
         }
         self.next_look = Some(Instant::now() + (thread_cpu() - started) * LOOK_SHARE);
-        self.add(used, memory);
+        self.add(used, memory, Instant::now());
     }
 
     /// Returns what the guests of the last look have used since.
@@ -93,7 +97,7 @@ impl Refaults {
         used
     }
 
-    fn add(&mut self, used: Usage, memory: Situation) {
+    fn add(&mut self, used: Usage, memory: Situation, now: Instant) {
         let Situation { merged_bytes, spare_bytes, restless_pages, .. } = memory;
         let new_bytes = merged_bytes - replace(&mut self.merged_bytes, merged_bytes);
         let returns = restless_pages - replace(&mut self.restless_pages, restless_pages);
@@ -103,15 +107,18 @@ impl Refaults {
             .saturating_sub(lost_bytes)
             .min(merged_bytes);
         if spare_bytes >= merged_bytes {
-            self.recent = Usage::default();
+            (self.recent, self.recent_since) = Default::default();
             return;
         }
         self.recent.faults += used.faults;
         self.recent.user_time += used.user_time;
-        if self.recent.faults > MIN_THRASHING_FAULTS.max(merged_bytes / PAGE_BYTES * MAX_TURNOVERS)
-        {
+        let is_long = now - *self.recent_since.get_or_insert(now) >= LONG_WAIT;
+        let many_faults = MIN_THRASHING_FAULTS.max(merged_bytes / PAGE_BYTES * MAX_TURNOVERS);
+        if is_long || self.recent.faults > many_faults {
             let Usage { faults, user_time } = take(&mut self.recent);
-            self.is_thrashing = FAULT_TIME.mul_f64(faults as f64) > user_time * MAX_WAIT_FACTOR;
+            self.recent_since = Some(now);
+            self.is_thrashing = faults >= MIN_SLOW_FAULTS
+                && FAULT_TIME.mul_f64(faults as f64) > user_time * MAX_WAIT_FACTOR;
         }
     }
 }
@@ -139,14 +146,14 @@ mod tests {
     fn room_goes_to_the_kind_of_page_that_keeps_coming_back() {
         let (mut refaults, quarter) = (Refaults::default(), GIB / 4 / PAGES_A_FAULT);
         let mut memory = Situation { merged_bytes: GIB, ..Situation::default() };
-        refaults.add(usage(0, 1), memory);
+        refaults.add(usage(0, 1), memory, Instant::now());
         assert_eq!(refaults.wanted_bytes(), GIB);
         memory.restless_pages = 2 * quarter / PAGE_BYTES;
-        refaults.add(usage(0, 1), memory);
+        refaults.add(usage(0, 1), memory, Instant::now());
         assert_eq!(refaults.wanted_bytes(), GIB / 2);
-        refaults.add(usage(quarter, 1), memory);
+        refaults.add(usage(quarter, 1), memory, Instant::now());
         assert_eq!(refaults.wanted_bytes(), GIB / 4 * 3);
-        refaults.add(usage(GIB, 1), memory);
+        refaults.add(usage(GIB, 1), memory, Instant::now());
         assert_eq!(refaults.wanted_bytes(), GIB);
     }
 
@@ -155,9 +162,21 @@ mod tests {
         for (user_s, spare_bytes, thrashes) in [(1, 0, true), (100, 0, false), (1, GIB, false)] {
             let mut refaults = Refaults::default();
             let memory = Situation { merged_bytes: GIB, spare_bytes, ..Situation::default() };
-            refaults.add(usage(3 * GIB, user_s), memory);
+            refaults.add(usage(3 * GIB, user_s), memory, Instant::now());
             assert!(!refaults.is_thrashing());
-            refaults.add(usage(3 * GIB, user_s), memory);
+            refaults.add(usage(3 * GIB, user_s), memory, Instant::now());
+            assert_eq!(refaults.is_thrashing(), thrashes);
+        }
+    }
+
+    #[test]
+    fn on_a_slow_disk_that_is_found_after_a_minute() {
+        let memory = Situation { merged_bytes: GIB, ..Situation::default() };
+        for (bytes, thrashes) in [(GIB / 8, true), (GIB / 128, false)] {
+            let (mut refaults, start) = (Refaults::default(), Instant::now());
+            refaults.add(usage(bytes, 0), memory, start);
+            assert!(!refaults.is_thrashing());
+            refaults.add(usage(bytes, 0), memory, start + LONG_WAIT);
             assert_eq!(refaults.is_thrashing(), thrashes);
         }
     }

@@ -7,7 +7,7 @@
 **Fix.** Among the machine's files they are sought only in the file's folder of the second level, such as `/opt/app`, `/usr/bin` or `/var/lib`. Mounts and images are searched whole, as before.
 To join only the names that guests reach would be exact. It needs a question at every later lookup, and was not built.
 
-**What is left.** A link within that folder is still an input. One from `/usr/bin` to `/usr/lib` is now two files to a guest that changes it.
+**What is left.** A link within that folder is still an input. One from `/usr/bin` to `/usr/lib` is now two files to a guest that changes it, which is listed as `far-installed-link-splits`. That needs a guest to change a packaged file and read its far link, where the old bug needed only a backup.
 
 **Test.** `a_backups_link_to_one_of_the_machines_files_is_no_input` in `hard_links.rs`.
 

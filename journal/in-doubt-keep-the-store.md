@@ -20,7 +20,7 @@ A deletion meets a use that it never saw. If only a skipped keeper had that use,
 | **Note the founding of each use. A deletion is later than all uses of the foundings that it names** | Chosen. Clusters don't overlap, so this needs no clock. A use and its note are in one journal, so the order of merging doesn't matter |
 
 The note also ends the limit of 10,000 uses. A keeper that joins used to take its cluster's deletions unseen, and now judges them too, as a keeper does for receipts of a later use. Voters then drop the deletion, and found a new cluster.
-Receipts need one more test. Clients keep them for good, so they hold many uses that a rollback lost *before* the deletion, in foundings that it never knew. There the order's own date must agree.
+Receipts need one more test. Clients keep them for good, so they hold many uses that a rollback lost *before* the deletion, in foundings that it never knew. There a date must agree too. At first that was the submitter's alone, and a slow one lost its results, so the note has the keeper's date as well.
 
 The model found one flaw in that rule, in the 2,585th history. Two ledgers that were apart each use a store and delete it, and a third has only one of the uses. A keeper judges one deletion at a time, so the store is kept in one order of merging, and deleted in another.
 No result is lost either way. To judge all deletions together would take all journals at once, so the model allows it.
@@ -45,6 +45,8 @@ Snapshots of whole disks look like a crash. Shelves now keep receipts for settin
 | Count only the time for which keepers have served | No date matters, but a fleet that is often off keeps stores for several times as long, and two ledgers that were apart have different counts |
 | **The elected keeper notes that a store is idle, at the latest time that most clocks allow. It deletes by the earliest** | Chosen. A minority of wrong clocks can only delay a deletion |
 
+A single keeper has no majority to ask, so a date that gains a tenth of the retention's age on the monotonic clock suspends the retention. Across a restart only the ledger's last date can show that, and a long outage looks the same.
+
 Stores that 0.11.0 left keep their recorded dates. To date them all from the upgrade would have held a whole retention's worth of old stores for as long again.
 
 ## The format
@@ -53,4 +55,4 @@ Keepers are upgraded one at a time, and one of 0.11.0 stops at a kind of fact th
 But every release ignores the bytes after a fact, and keepers pass those on. So all that is new is an addendum to a fact that they know, and a note follows a withdrawal of no orders. No journal, receipt or position changes.
 The new rules hold once all keepers run them.
 
-A store's life costs about five more facts of some 55 bytes each, and two more commits.
+A store's life costs about five more facts of some 60 bytes each, and two more commits.

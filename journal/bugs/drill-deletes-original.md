@@ -12,4 +12,4 @@
 
 **Cost.** After a restore, a deletion, and snapshots of whole disks from before that restore, the store comes back.
 
-**What is left.** If the original is later restored too, or the drill ran on snapshots and the original has since restarted, the facts are those of a true rollback. So the manual asks a drill to keep its own receipts.
+**What is left.** If the original is later restored too, or the drill ran on snapshots and the original has since restarted, the facts are those of a true rollback. So the manual asks a drill to keep its own receipts. See `drill-receipts-delete-store` among the known bugs.

@@ -12,4 +12,4 @@
 
 **Cost.** One small fact for each order. To drop a deletion from a serving cluster, all keepers found a new one.
 
-**What is left.** If only receipts have the later use, its submitter's date must also be after the deletion's.
+**What is left.** If only receipts have the later use, it is lost if the dates of both its submitter and its keeper were before the deletion's.

@@ -12,4 +12,4 @@
 
 **Cost.** After a restore the owner must set the retention again.
 
-**What is left.** A fleet with a bucket has no shelves. After snapshots of all its keepers' whole disks, only a client's receipts can suspend the retention, and they have that hour.
+**What is left.** A fleet with a bucket has no shelves. After recent snapshots of all its keepers' whole disks, only a client's receipts can suspend the retention, and they have that hour.

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Body, ByteStream, Cursor, Error, Fact, Hash, Page, Result, Subject, Topic};
 
 pub const STATUS: &str = "/status";
+/// The start of the paths that follow.
+pub const LEDGER: &str = "/ledger/";
 pub const APPEND: &str = "/ledger/append";
 pub const READ: &str = "/ledger/read";
 pub const LOOK_UP: &str = "/ledger/look-up";
@@ -30,6 +32,8 @@ pub const HOLD_INPUTS: &str = "/ledger/hold";
 
 /// A header with the [`Position`]s that a client has been told of, with commas between them.
 pub const TOLD: &str = "tidelock-told";
+/// A header with the number of the cluster that answers. A ledger can go back only between two clusters.
+pub const FOUNDING: &str = "tidelock-founding";
 /// A header by which a client asks a keeper that is not elected to pass a call on to the one that is.
 pub const RELAY: &str = "tidelock-relay";
 /// A header by which a client asks only how many facts of its [`RECEIPTS`] the ledger lacks.

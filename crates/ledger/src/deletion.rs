@@ -56,7 +56,7 @@ pub enum Objection {
 
 impl Uses {
     pub fn apply(&mut self, fact: &Fact) {
-        if let Body::Note(Note::Used { number, founding }) = fact.body {
+        if let Body::Note(Note::Used { number, founding, .. }) = fact.body {
             self.0.entry(number).or_default().insert(founding);
         } else if let Some(number) = fact.use_of_store() {
             self.0.entry(number).or_default();
@@ -124,16 +124,18 @@ impl Deletion {
 
     /// Returns the note that overrules this deletion, which the ledger has, if the `receipts` for its store's entry show
     /// a later use. Clients keep receipts for good, and so have many for uses that a rollback lost before the deletion.
-    /// So here the order's own date must agree.
+    /// So here a date must agree too: the submitter's, or that of the keeper which took the order.
     pub fn overruling_by(&self, receipts: &[Fact]) -> Option<Fact> {
         let mut uses = Uses::default();
         for fact in receipts {
             uses.apply(fact);
         }
-        let is_later =
-            |fact: &&Fact| matches!(&fact.body, Body::Order(order) if order.placed_ms > self.at_ms);
-        let later =
-            BTreeSet::from_iter(receipts.iter().filter(is_later).flat_map(Fact::use_of_store));
+        let later_use = |fact: &Fact| match fact.body {
+            Body::Order(Order { placed_ms, .. }) if placed_ms > self.at_ms => fact.use_of_store(),
+            Body::Note(Note::Used { number, at_ms, .. }) if at_ms > self.at_ms => Some(number),
+            _ => None,
+        };
+        let later = BTreeSet::from_iter(receipts.iter().filter_map(later_use));
         uses.0.retain(|number, _| later.contains(number));
         let is_overruled = self.objection(&uses, &Catalog::default()) == Some(Objection::NewUse);
         is_overruled.then(|| Note::Overruled { deletion: self.number() }.of_fleet())

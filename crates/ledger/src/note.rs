@@ -16,12 +16,15 @@ pub enum Note {
     Restored { founding: u64 },
     /// Something else has shown that the retention may not be what its owner wants. `doubt` names the occasion.
     RetentionDoubted { doubt: u64 },
-    /// The store's [use](Fact::use_of_store) with this `number` was committed in that `founding`.
-    Used { number: u64, founding: u64 },
+    /// The store's [use](Fact::use_of_store) with this `number` was committed in that `founding`, at this Unix time by
+    /// one keeper's clock.
+    Used { number: u64, founding: u64, at_ms: u64 },
     /// The store had no standing order at this Unix time. `activity` is a hash of its orders and its count of results.
     Idle { activity: u64, since_ms: u64 },
     /// A receipt has shown a later use of the store than the `deletion` with this number, which no ledger may take again.
     Overruled { deletion: u64 },
+    /// A retention was in force at this Unix time. The next keeper holds its own date against that.
+    Dated { at_ms: u64 },
 }
 
 impl Note {
@@ -32,13 +35,13 @@ impl Note {
 
 impl Fact {
     /// Returns the notes that must be committed before this fact in the cluster `founding`. Only a use of a store has any.
-    pub fn notes_of_use(&self, founding: u64) -> Vec<Self> {
+    pub fn notes_of_use(&self, founding: u64, at_ms: u64) -> Vec<Self> {
         let number = match self.body {
             Body::Large { input, topic: Topic::Catalog } => Some(number_of(input)),
             _ => self.use_of_store().filter(|_| self.topic() == Topic::Catalog),
         };
         let Some((sweep, number)) = self.sweep.zip(number) else { return Vec::new() };
-        let used = Self::of_sweep(sweep, Body::Note(Note::Used { number, founding }));
+        let used = Self::of_sweep(sweep, Body::Note(Note::Used { number, founding, at_ms }));
         vec![Note::Founded { founding }.of_fleet(), used]
     }
 }

@@ -41,6 +41,8 @@ pub struct Retentions {
     doubts: BTreeSet<u64>,
     pub(crate) restores: BTreeSet<u64>,
     replaced: BTreeSet<u64>,
+    /// The last [date](Note::Dated) that was read. A wrong one may be higher.
+    pub dated_ms: Option<u64>,
 }
 
 impl Retention {
@@ -63,6 +65,7 @@ impl Retentions {
             }
             &Body::Note(Note::Restored { founding }) => _ = self.restores.insert(founding),
             &Body::Note(Note::RetentionDoubted { doubt }) => _ = self.doubts.insert(doubt),
+            &Body::Note(Note::Dated { at_ms }) => self.dated_ms = Some(at_ms),
             _ => {}
         }
     }

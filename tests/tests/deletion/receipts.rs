@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelock_fleet::audit;
-use tidelock_ledger::{Hash, Retention};
+use tidelock_ledger::{Body, Fact, Hash, Journal, Naming, Retention};
 use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, eventually};
 
@@ -44,6 +44,38 @@ fn a_deletions_receipt_deletes_again_and_older_receipts_then_bring_nothing_back(
 }
 
 #[test]
+fn a_compaction_is_not_taken_for_a_rollback_and_a_rollback_is() {
+    let mut fleet = started();
+    let [user, other] = [(); 2].map(|()| User::new(&fleet));
+    let mut doomed = other.start("doomed", &[]);
+    other.finish(&mut doomed, 0..50);
+    let (kept, job) = (user.start("kept", &[]), user.client.until_rollback());
+    // The keeper remembers the positions that clients have named, and this one never is.
+    User::new(&fleet).use_again(&doomed).unwrap();
+    block_on(user.ledger.catalog_of_fleet()).unwrap();
+    other.delete(&doomed);
+    eventually("it is compacted away", || fleet.log(KEEPER).contains("compacted the journal"));
+    assert!(user.finds(&kept) && !job.is_outdated());
+
+    fleet.back_up(KEEPER, "old");
+    other.use_again(&kept).unwrap();
+    block_on(user.ledger.catalog_of_fleet()).unwrap();
+    go_back(&mut fleet);
+    assert!(user.finds(&kept) && job.is_outdated());
+}
+
+#[test]
+fn a_client_that_starts_a_deleted_sweep_again_is_told_what_to_do() {
+    let fleet = started();
+    let user = User::new(&fleet);
+    let store = user.start("nightly", &[]);
+    user.delete(&store);
+    let naming = Naming { name: "nightly".into(), scenario: "s.yaml".into(), start: 1 };
+    let refusal = user.commit(&store, vec![Body::Named(naming)]).unwrap_err().to_string();
+    assert!(refusal.contains("has been deleted") && refusal.contains("upgrade"), "{refusal}");
+}
+
+#[test]
 fn nor_does_it_delete_a_store_that_has_been_started_or_used_since() {
     let mut fleet = started();
     let earlier = User::new(&fleet);
@@ -72,6 +104,7 @@ fn nor_does_it_delete_a_store_that_has_been_started_or_used_since() {
 fn receipts_for_later_results_overrule_the_deletion_in_a_backup_and_earlier_ones_do_not() {
     let mut fleet = started();
     let [earlier, deleter, later] = [(); 3].map(|()| User::new(&fleet));
+    let later = User { date_lag_ms: 86_400_000, ..later };
     let [mut used, unused] = ["used", "unused"].map(|name| deleter.start(name, &[name]));
     fleet.back_up(KEEPER, "old");
     fleet.start(KEEPER);
@@ -139,10 +172,18 @@ fn no_client_is_shown_any_of_many_deleted_stores() {
             .all(|name| bytes.windows(name.len()).any(|text| text == name.as_bytes()))
     });
 
+    fleet.kill(Node::Shelf(1));
     go_back(&mut fleet);
-    eventually("the shelf has begun", || fleet.log(KEEPER).contains("receipts have restored"));
+    let (journal, mut restored) = (fleet.local.disk(KEEPER).join("journal"), 0);
+    eventually("the shelf has begun", || {
+        let journal = Journal::over(std::fs::File::open(&journal).unwrap(), "journal");
+        let records = journal.read(0, 1 << 30).map(|chunk| chunk.records).unwrap_or_default();
+        let facts = records.iter().map(|record| Fact::decode(record).unwrap());
+        restored = facts.filter(|fact| matches!(fact.body, Body::StoreDeleted(_))).count();
+        restored > 0
+    });
+    assert_eq!(restored, doomed.len(), "they come with one commit");
     assert_eq!(names(&fleet), [""; 0]);
-    assert!(fleet.log(KEEPER).matches("receipts have restored").count() <= 2);
 }
 
 #[test]

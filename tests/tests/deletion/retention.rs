@@ -121,11 +121,22 @@ fn a_jump_of_the_only_keepers_date_suspends_it() {
     let (mut fleet, user) = started();
     fleet.bench.compile("programs/shifted_date.c", &["-shared", "-fPIC"]);
     let [library, offset] = ["shifted_date", "offset"].map(|name| fleet.bench.path(name));
-    fleet.start_with(KEEPER, |line| line.env("LD_PRELOAD", library).env("DATE_OFFSET", &offset));
+    let start = |fleet: &mut Fleet| {
+        fleet.start_with(KEEPER, |it| it.env("LD_PRELOAD", &library).env("DATE_OFFSET", &offset));
+    };
+    start(&mut fleet);
     let store = user.start("new", &[]);
     retention(&fleet, "--delete-after 7d");
     wait_for_looks(&fleet);
-    fs::write(offset, (8 * 86_400).to_string()).unwrap();
+    fs::write(&offset, (8 * 86_400).to_string()).unwrap();
+    wait_for_looks(&fleet);
+    assert!(user.finds(&store) && retention(&fleet, "").contains(SUSPENDED));
+
+    // The same while it is down.
+    assert!(!retention(&fleet, "--delete-after 30d").contains(SUSPENDED));
+    fleet.kill(KEEPER);
+    fs::write(&offset, (31 * 86_400).to_string()).unwrap();
+    start(&mut fleet);
     wait_for_looks(&fleet);
     assert!(user.finds(&store) && retention(&fleet, "").contains(SUSPENDED));
 }

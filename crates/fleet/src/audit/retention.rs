@@ -24,6 +24,8 @@ const GRACE: Duration = Duration::from_hours(1);
 /// The keepers' date may gain this part of the retention's age at once, and at least [`LEAST_STEP`].
 const STEP_PART: u32 = 10;
 const LEAST_STEP: Duration = Duration::from_secs(2);
+/// The ledger gets the date after each such step, but no more often than this.
+const LEAST_DATING_PERIOD: Duration = Duration::from_hours(1);
 
 /// What the retention remembers between its looks.
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl Rule {
         let Retention { delete_after, kept, .. } = fleet.retentions().merged();
         let Some(after) = delete_after else { return Ok(None) };
         if fleet.retentions().is_doubted() {
-            return Err("the ledger may have gone back, or the keepers' date has jumped".into());
+            return Err("the keepers were restored or long down, or their date has jumped".into());
         }
         let kept =
             kept.iter().map(|text| pattern_of(text)).collect::<std::result::Result<_, _>>()?;
@@ -124,7 +126,8 @@ impl Audit {
             if fact.encode().len() > tidelock_ledger::MAX_FACT_BYTES {
                 return Err(Error::Refused("the patterns are too long".into()));
             }
-            self.own.commit_unless_changed(&[fact], end).await?;
+            let date = Note::Dated { at_ms: self.own.fleet_time().await?.latest_ms }.of_fleet();
+            self.own.commit_unless_changed(&[fact, date], end).await?;
             *locked(&self.retention) = Memory { is_fresh: true, last_look: None };
         }
     }
@@ -163,17 +166,28 @@ impl Audit {
     }
 
     /// Returns the fleet's time, unless that has jumped since the last look. It then suspends the retention.
+    ///
+    /// A keeper's first look has only the ledger's last date to go by. A long gap there may also mean that the keepers
+    /// were down, so that nobody could use a store, or that their disks are old snapshots.
     async fn steady_time(&self, rule: &Rule) -> Result<Option<FleetTime>> {
         let (asked_at, now) = (Instant::now(), self.own.fleet_time().await?);
+        let dated_ms = self.census.now().await?.fleet.retentions().dated_ms;
+        let gain_on = |then_ms| Duration::from_millis(now.earliest_ms.saturating_sub(then_ms));
+        let step = rule.after / STEP_PART;
+        let period = step.max(LEAST_DATING_PERIOD);
         let last_look = locked(&self.retention).last_look;
-        let has_jumped = last_look.is_some_and(|(then, at)| {
-            let gain = Duration::from_millis(now.earliest_ms.saturating_sub(then.latest_ms));
-            gain > at.elapsed() + LEAST_STEP.max(rule.after / STEP_PART)
-        });
+        let has_jumped = match last_look {
+            Some((then, at)) => gain_on(then.latest_ms) > at.elapsed() + step.max(LEAST_STEP),
+            None => dated_ms.is_some_and(|then_ms| gain_on(then_ms) > 2 * period),
+        };
+        let is_dated =
+            |then_ms: u64| Duration::from_millis(then_ms.abs_diff(now.latest_ms)) < period;
         if has_jumped {
             warn!("the keepers' date has jumped, so the retention is suspended");
             let doubt = number_of(Hash::of(&Id::random().0));
             self.ledger.commit(vec![Note::RetentionDoubted { doubt }.of_fleet()]).await?;
+        } else if !dated_ms.is_some_and(is_dated) {
+            self.ledger.commit(vec![Note::Dated { at_ms: now.latest_ms }.of_fleet()]).await?;
         }
         locked(&self.retention).last_look = Some((now, asked_at));
         Ok((!has_jumped).then_some(now))

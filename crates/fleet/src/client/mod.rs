@@ -5,7 +5,7 @@ mod adoption;
 mod ledger;
 mod receipts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,7 +32,7 @@ use crate::keeper::{Standing, Status};
 use crate::shelves::Wire;
 use crate::tls::Dialer;
 use crate::wire::{self, Position, Restored, refused, unavailable};
-use crate::{Certificate, Plan, Role, Server};
+use crate::{Certificate, Plan, Role, Server, locked};
 
 /// How long a call is repeated while no keeper serves.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -81,6 +81,8 @@ struct Shared {
     restored_facts: AtomicU64,
     /// How often the ledger was found to have gone back.
     rollbacks: AtomicU64,
+    /// The clusters whose ledgers have answered since then. `None` stands for a keeper that doesn't say.
+    foundings: std::sync::Mutex<BTreeSet<Option<HeaderValue>>>,
 }
 
 /// Why one keeper gave no answer.
@@ -120,6 +122,7 @@ impl Client {
             offering: Mutex::default(),
             restored_facts: AtomicU64::new(0),
             rollbacks: AtomicU64::new(0),
+            foundings: Default::default(),
         };
         // A shelf keeps its few receipts on its own disk.
         let all = tidelock_store::receipts_folder().filter(|_| plan.member.role != Role::Shelf);
@@ -373,7 +376,14 @@ impl Client {
         let request = self.shared.dialer.request(method, keeper, path).header(wire::TOLD, told);
         match fill(request).send().await.map_err(wire::transport) {
             Ok(response) if response.status() == wire::RECEIPTS_WANTED => Ok(None),
-            Ok(response) => Ok(Some(wire::successful(response).await?)),
+            Ok(response) => {
+                let response = wire::successful(response).await?;
+                if path.starts_with(wire::LEDGER) {
+                    let founding = response.headers().get(wire::FOUNDING).cloned();
+                    locked(&self.shared.foundings).insert(founding);
+                }
+                Ok(Some(response))
+            }
             Err(error @ Error::Refused(_)) => Err(Miss::Stranger(error)),
             Err(error) => Err(Miss::Outage(error)),
         }
@@ -418,10 +428,23 @@ impl Client {
                 brought => brought?,
             }
         }
-        self.shared.rollbacks.fetch_add(1, Ordering::SeqCst);
+        if self.has_met_other_cluster() || tally.facts > 0 {
+            self.shared.rollbacks.fetch_add(1, Ordering::SeqCst);
+        }
         self.receipts.note(told, now.expect("there was an offer"), None).await;
         reported.clear();
         Ok(())
+    }
+
+    /// Whether two clusters may have answered since this was last asked. If not, the keeper has only forgotten a position,
+    /// as it does when it compacts its journal.
+    fn has_met_other_cluster(&self) -> bool {
+        let mut foundings = locked(&self.shared.foundings);
+        let is_same = foundings.len() == 1 && !foundings.contains(&None);
+        if !is_same {
+            foundings.clear();
+        }
+        !is_same
     }
 
     async fn offer_batch(

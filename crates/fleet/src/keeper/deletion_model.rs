@@ -182,7 +182,7 @@ impl World {
     }
 
     fn add_with_notes(&mut self, fact: &Fact) {
-        for fact in fact.notes_of_use(self.founding).iter().chain([fact]) {
+        for fact in fact.notes_of_use(self.founding, self.now_ms).iter().chain([fact]) {
             self.ledger.add(fact);
         }
     }
@@ -211,7 +211,7 @@ impl World {
             let fact = Fact::of_sweep(sweep, body);
             if !is_unnoted {
                 self.add_with_notes(&fact);
-                self.receipts.extend(fact.notes_of_use(self.founding));
+                self.receipts.extend(fact.notes_of_use(self.founding, self.now_ms));
             }
             self.confirm(fact);
         }
@@ -361,16 +361,7 @@ impl World {
         let is_deletion = |fact: &Fact| is_its(&fact) && deletion_in(fact).is_some();
         let deleted_ms = self.last_ms(std::slice::from_ref(&self.ledger), is_deletion);
         let Some(notes) = notes else {
-            // Only the order's date tells a use that was lost before the deletion, so here a slow one loses.
-            let is_later = |fact: &Fact| match &fact.body {
-                Body::Order(order)
-                    if Some(order.placed_ms.min(self.true_ms[&fact.id()])) > deleted_ms =>
-                {
-                    let is_note = |it: &Fact| matches!(it.body, Body::Note(Note::Used { number, .. }) if Some(number) == fact.use_of_store());
-                    entry.iter().any(is_note)
-                }
-                _ => false,
-            };
+            let is_later = |fact: &Fact| matches!(fact.body, Body::Note(Note::Used { at_ms, .. }) if Some(at_ms) > deleted_ms);
             return if entry.iter().any(is_later) {
                 Err("a receipt's later use is lost".into())
             } else {
@@ -470,8 +461,9 @@ fn the_model_finds_that_a_union_of_journals_loses_stores() {
 #[test]
 fn a_deletion_knows_a_use_beyond_its_list_by_the_founding() {
     let (sweep, mut uses, fleet) = (Hash::of(b"busy"), Uses::default(), Catalog::default());
-    let used =
-        |number, founding| Fact::of_sweep(sweep, Body::Note(Note::Used { number, founding }));
+    let used = |number, founding| {
+        Fact::of_sweep(sweep, Body::Note(Note::Used { number, founding, at_ms: 0 }))
+    };
     for number in 0..2 * Deletion::MAX_USES as u64 {
         uses.apply(&used(number, 1));
     }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tidelock_ledger::{
-    ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
+    Body, ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use super::deletion::wall_clock_ms;
 use super::facts::{Facts, Reader, TopicPage};
 use super::index::{Entry, Part};
 use super::voter::Voter;
@@ -80,7 +81,8 @@ impl OwnLedger {
         let mut all = Vec::new();
         for fact in facts {
             if Fact::sweep_if_routine(fact, drop).is_none() {
-                let notes = Fact::decode_checksummed(fact)?.notes_of_use(self.founding()?);
+                let (founding, now_ms) = (self.founding()?, wall_clock_ms());
+                let notes = Fact::decode_checksummed(fact)?.notes_of_use(founding, now_ms);
                 all.extend(notes.iter().map(|note| Bytes::from(note.encode())));
             }
             all.push(fact.clone());
@@ -108,7 +110,15 @@ impl OwnLedger {
             if let Some(sweep) = Entry::of(0, fact)?.mortal_sweep()
                 && self.facts.is_deleted(sweep, ledger)?
             {
-                return Err(Error::deleted());
+                // A client before 0.11.0 gives the same scenario under the same name the same id.
+                let is_start = matches!(Fact::decode_checksummed(fact)?.body, Body::Named(_));
+                let help = "to use its name again, upgrade Tidelock, or else take another name";
+                let deleted = Error::deleted();
+                return Err(if is_start {
+                    wire::refused(format!("{deleted}; {help}"))
+                } else {
+                    deleted
+                });
             }
         }
         Ok(())

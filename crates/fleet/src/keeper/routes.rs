@@ -138,10 +138,11 @@ async fn with_ledger(
         return Err(forbidden(role, "use the ledger").into());
     }
     let ledger = ledger_for(&keeper, &client, request.headers()).await?;
+    let founding = ledger.founding().ok().map(|number| [(wire::FOUNDING, number)]);
     request.extensions_mut().insert(ledger);
     // An idle keeper's rounds touch no disk, so it goes on serving, and its client would go on waiting.
     tokio::select! {
-        response = next.run(request) => Ok(response),
+        response = next.run(request) => Ok((founding, response).into_response()),
         () = keeper.inputs.disk.until_hung() => Err(unavailable("its disk hangs").into()),
     }
 }

@@ -185,8 +185,10 @@ fn what_keepers_of_0_11_do_not_know_follows_a_fact_that_they_can_hold() {
         Note::Founded { founding: 1 }.of_fleet(),
         Note::Restored { founding: 2 }.of_fleet(),
         Note::RetentionDoubted { doubt: 3 }.of_fleet(),
-        of_store(Body::Note(Note::Used { number: 4, founding: 1 })),
+        of_store(Body::Note(Note::Used { number: 4, founding: 1, at_ms: 9 })),
         of_store(Body::Note(Note::Idle { activity: 5, since_ms: 6 })),
+        Note::Overruled { deletion: 7 }.of_fleet(),
+        Note::Dated { at_ms: 8 }.of_fleet(),
     ];
     let mut pairs = Vec::new();
     for note in notes {
@@ -201,7 +203,8 @@ fn what_keepers_of_0_11_do_not_know_follows_a_fact_that_they_can_hold() {
     let linked = fleet.retentions().replacement(&setting).unwrap();
     pairs.push((Fact::of_fleet(Body::Retention(setting)), linked));
 
-    let addenda = ["0001", "0102", "0203", "030401", "040506", "01010102", "01030102"];
+    let addenda =
+        ["0001", "0102", "0203", "03040109", "040506", "0507", "0608", "01010102", "01030102"];
     for ((known, new), addendum) in pairs.into_iter().zip(addenda) {
         assert_eq!(hex(&new.encode()), hex(&known.encode()) + addendum);
         assert_eq!(Fact::decode(&new.encode()).unwrap(), new);

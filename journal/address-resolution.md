@@ -33,6 +33,9 @@ Linux's neighbour timers are random and run in real time, so a comparison with i
 histories, three servers add and delete an address among power cuts, downed links and partitions. An answer may come only from a server that can be reached and has the address. A client keeps
 its holder until another announces itself within its reach, and after 40 calm seconds it has one if there is any.
 
-## What is left
+A model of VRRP with three servers also ran under chaos, with roaming, for 60 seeds. In each, all four clients ended at the master, `verify` passed, and four workers gave the digest of strict lockstep.
 
-Two hosts that add a new address within one latency of each other both think that they are the first, and neither announces it. Clients then keep whichever answers first.
+## A wrong guess
+
+Sparing the first holder's announcement seemed exact, since nobody has an entry yet. But a distant host may add the address before the first one's notice reaches it, while a near client
+has found the first already. It now announces the address when that notice comes.

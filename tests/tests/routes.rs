@@ -159,6 +159,25 @@ fn the_first_holder_of_a_virtual_address_is_found_again_when_the_second_goes() {
     }
 }
 
+/// The client has found the first holder before the distant second one hears of that.
+#[test]
+fn the_later_of_two_claims_that_cross_holds() {
+    let script = "case $1 in
+client) sleep 0.1; ping -c 1 12.0.0.200 > /dev/null; sleep 3; busybox wget -qO- http://12.0.0.200/name ;;
+*) echo $1 > name; busybox httpd; sleep $2; ip addr add 12.0.0.200/24 dev eth0; sleep 9 ;;
+esac";
+    let host = |latency, arguments| {
+        format!(
+            "{{ latency: {latency}, processes: [{{ path: sh, args: /scenario/script.sh {arguments} }}] }}"
+        )
+    };
+    let [client, first, second] =
+        [host("5ms", "client"), host("5ms", "first 0"), host("300ms", "second 0.2")];
+    let bench =
+        run(script, &format!("hosts: {{ client: {client}, first: {first}, second: {second} }}"));
+    assert_eq!(bench.output("run", "client", "stdout"), "second\n");
+}
+
 #[test]
 fn a_host_that_moves_in_learns_of_earlier_virtual_addresses() {
     let script = "case $1 in

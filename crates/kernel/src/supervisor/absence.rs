@@ -37,7 +37,7 @@ pub fn claim(kernel: &mut Kernel, address: IpAddr, is_new: bool) {
             notice::send(kernel, host, Notice::Claim { address, is_held });
         }
         if is_held {
-            kernel.network.announce(address);
+            kernel.network.announce(kernel.now, address);
             crate::network::flush(kernel);
         }
     }

@@ -94,7 +94,9 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
             return;
         }
         Notice::Claim { address, is_held } => {
-            return kernel.network.follow_claim(source, address, is_held);
+            kernel.network.follow_claim(source, address, is_held);
+            kernel.network.announce_if_later(kernel.now, address, sent);
+            return crate::network::flush(kernel);
         }
         Notice::Absent { address, from } => {
             return kernel.network.follow_absence(address.into(), from);

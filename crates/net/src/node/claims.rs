@@ -28,6 +28,8 @@ const MAX_UNSENT_PACKETS: usize = 1 << 16;
 pub(super) struct Claims {
     /// An address stays here after its last claimant has given it up. A claimant stays after it has lost its power.
     claimants: BTreeMap<IpAddr, BTreeSet<HostId>>,
+    /// When this host added each address that it has not announced, since nobody else seemed to have had it.
+    unannounced: BTreeMap<IpAddr, Instant>,
     pub cache: Cache,
     /// Packets that wait for room on the uplink, each for one host or for all that one crossing reaches.
     pub unsent: VecDeque<(Option<HostId>, Vec<u8>)>,
@@ -40,7 +42,7 @@ impl Claims {
     }
 
     pub fn crash(&mut self) {
-        (self.cache, self.unsent) = Default::default();
+        (self.unannounced, self.cache, self.unsent) = Default::default();
     }
 
     pub fn has_heard_of(&self, address: IpAddr) -> bool {
@@ -107,8 +109,9 @@ impl Node<'_> {
     }
 
     /// A program has added `address`. Other hosts need to be told only if they may take it to be another's. Flush afterwards.
-    pub fn announce(&mut self, address: IpAddr) {
+    pub fn announce(&mut self, now: Instant, address: IpAddr) {
         if !self.claims().has_heard_of(address) && self.world.host_at(address).is_none() {
+            self.claims().unannounced.insert(address, now);
             return;
         }
         let packet = self.message(DiscoveryKind::Announcement, address).packet_to(ALL_NODES);
@@ -117,6 +120,15 @@ impl Node<'_> {
         for _ in 0..ANNOUNCEMENTS {
             let peers = [None].into_iter().chain(beyond_edges.iter().copied().map(Some));
             self.claims().unsent.extend(peers.map(|peer| (peer, packet.clone())));
+        }
+    }
+
+    /// Another host has claimed `address` at the time `claimed`. If this one added it later, but before the notice came, it
+    /// announces it after all. Flush afterwards.
+    pub fn announce_if_later(&mut self, now: Instant, address: IpAddr, claimed: Instant) {
+        let added = self.claims().unannounced.remove(&address);
+        if added > Some(claimed) && self.stack.routing().is_on_ethernet(address) {
+            self.announce(now, address);
         }
     }
 

@@ -38,7 +38,7 @@ fn claim(network: &mut Network, host: usize, local: IpAddr, bits: u8, is_held: b
         network.nodes[other.index()].follow_claim(HostId(host as u32), local, is_held);
     }
     if is_held {
-        network.nodes[host].announce(local);
+        network.nodes[host].announce(now, local);
         network.nodes[host].flush(now, &mut network.wires);
     }
 }

@@ -4,7 +4,8 @@
 //!
 //! A script takes the binary. It exits with 1 while its bug is there, with 0 once it is gone, and
 //! with 2 if it can't tell, which fails the test. A file named `by-chance` beside it says why it may exit with
-//! 0 although the bug is there.
+//! 0 although the bug is there. One named `by-hand` says why it runs only with `--ignored`: no test of CI may depend
+//! on real time, or take much of the machine.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -26,7 +27,9 @@ fn main() {
         trials.push(Trial::test(format!("{page} lists each"), move || lists_each(page, folder)));
         for name in names(folder) {
             let path = root().join(folder).join(&name);
-            trials.push(Trial::ignorable_test(name, move || is_still_there(path)));
+            let is_by_hand = path.join("by-hand").exists();
+            let trial = Trial::ignorable_test(name, move || is_still_there(path));
+            trials.push(trial.with_ignored_flag(is_by_hand));
         }
     }
     let (mut arguments, processors) =

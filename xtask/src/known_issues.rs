@@ -38,8 +38,10 @@ struct Description {
     gravity: usize,
     kind: String,
     summary: String,
-    /// The argument that no fix exists, if there is one.
+    /// The proof that no fix exists, if there is one.
     no_fix: Option<String>,
+    /// What has been tried or weighed, and what stood in its way.
+    tried: Option<String>,
 }
 
 /// The gravest is the least.
@@ -51,6 +53,7 @@ struct Issue {
     folder: PathBuf,
     summary: String,
     no_fix: Option<String>,
+    tried: Option<String>,
 }
 
 /// Returns the README, with the paragraph of its headline written anew. It lists the bugs that plain use can meet.
@@ -78,7 +81,8 @@ pub fn page() -> Result<String> {
 <!-- Written by `cargo xtask docs` from the tests that are expected to fail. -->
 
 These are all the open bugs, the gravest first, with the [limits](limits.md) that break a promise. Each link leads to a script that shows one,
-and that CI expects to fail. The grades are model-labelled. [The journal](../journal/bugs/README.md) has the bugs that are fixed.
+and that CI expects to fail. Those marked *by hand* depend on real time or take much of a machine, and run with `cargo test --test known_bugs -- --ignored`.
+The grades are model-labelled. [The journal](../journal/bugs/README.md) has the bugs that are fixed.
 ",
     );
     for group in issues()?.chunk_by(|one, next| one.gravity == next.gravity) {
@@ -103,7 +107,7 @@ fn issues() -> Result<Vec<Issue>> {
 }
 
 fn read(folder: &Path) -> Result<Issue> {
-    let Description { gravity, kind, summary, no_fix } =
+    let Description { gravity, kind, summary, no_fix, tried } =
         serde_saphyr::from_str(&fs::read_to_string(folder.join("issue.yaml"))?)?;
     Ok(Issue {
         gravity: (1..=GRAVITIES.len())
@@ -113,6 +117,7 @@ fn read(folder: &Path) -> Result<Issue> {
         folder: folder.strip_prefix(root())?.into(),
         summary,
         no_fix,
+        tried,
     })
 }
 
@@ -137,10 +142,16 @@ impl Issue {
         } else {
             format!("{name}, no script")
         };
+        let is_by_hand = root().join(&self.folder).join("by-hand").exists();
+        let name = if is_by_hand { name + ", by hand" } else { name };
         let escape = |text: &str| text.replace('*', "\\*").replace('<', "\\<");
         let mut line = format!("- **{}:** {} ({name})\n", KINDS[self.kind], escape(&self.summary));
-        if let Some(argument) = &self.no_fix {
-            writeln!(line, "  *Why there is no fix:* {}", escape(argument))?;
+        for (heading, text) in
+            [("Why there is no fix", &self.no_fix), ("What was tried", &self.tried)]
+        {
+            if let Some(text) = text {
+                writeln!(line, "  *{heading}:* {}", escape(text))?;
+            }
         }
         Ok(line)
     }

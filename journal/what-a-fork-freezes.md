@@ -14,8 +14,8 @@ Three can be first used after the fork, and are then each seed's own: `{seed}`, 
 | **Decide once, from the run that finds readiness, and record it in the fork** | chosen |
 
 The fork has three flags, so stored runs and stores, which have none, mean what they meant. A process with a seed's own command can't start before the fork: its start time is raised to the fork's.
-That changes nothing in the run that was examined, and keeps the snapshot sound in any variant of it. The snapshot's past leaves out the commands of processes that can't have started. It keeps the words that name a scratch folder,
-since the kernel shows those entries from the start.
+That changes nothing in the run that was examined, and keeps the snapshot sound in any variant of it. The snapshot's past leaves out the commands of processes that can't have started.
+The kernel shows guests the entries of `/tmp` that any command names, so those of such a process count only from the fork on. The first version kept those words in the past, and an independent test found that `>/tmp/log` then gave every seed a start of its own.
 
 With `--fork-at TIME` the run to readiness is made only if it could spare a draw. If the fork comes after readiness, that run says too little, and the draw is frozen and named.
 

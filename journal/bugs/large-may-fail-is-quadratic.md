@@ -4,7 +4,8 @@
 
 **Cause.** A fault names one run of consecutive ids. Nearly half of the group were victims, scattered at random, so each had N/4 faults for one partition. Each also listed all hosts to find its peers.
 
-**Fix.** More than eight hosts are chosen as eight stretches around a ring, in which each host has the same chance as before. A partition's peers are computed as runs. A ring, whether listed or drawn, had the same fault, and is shuffled in at most 32 stretches. Groups with up to eight victims draw as they did, and so do stored runs.
+**Fix.** More than eight hosts are chosen as eight stretches around a ring, in which each host has the same chance as before. A partition's peers are computed as runs. Its rings had the same fault, and are shuffled in at most 32 stretches.
+A listed `do: ring` is not: a written scenario has no edition, so an independent test found that `trace scenario` of an old run then gave another order. That remainder is listed as listed-ring-is-quadratic. Groups with up to eight victims draw as they did, and so do stored runs.
 A set that the world holds once would allow any scattering, but changes every fault's format and the filter on each packet's path.
 
 **Test.** `chaos::the_faults_of_a_rule_do_not_grow_with_the_group`, and those of `chaos/sets.rs`, in the crate `scenario`.

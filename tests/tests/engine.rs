@@ -238,9 +238,13 @@ fn a_guest_holds_no_descriptor_that_the_simulator_has_inherited() {
     let is_ours = |file: &str| file.starts_with("/memfd:tidelock") || file.starts_with("pipe:");
     let others = files.iter().map(|file| file.to_string_lossy()).filter(|file| !is_ours(file));
     // Those of parked pages and of spilled files, which lost their hidden names at once.
-    let (stores, inherited): (std::collections::BTreeSet<_>, _) = others
+    let (stores, inherited): (Vec<_>, _) = others
         .partition(|file| file.contains("/.tidelock-unfinished-") && file.ends_with(" (deleted)"));
-    assert!(files.len() >= 5 && stores.len() == 2 && inherited.is_empty(), "{files:?}");
+    let names = std::collections::BTreeSet::from_iter(&stores);
+    assert!(
+        files.len() >= 5 && (stores.len(), names.len()) == (3, 2) && inherited.is_empty(),
+        "{files:?}"
+    );
 }
 
 /// The limit counts only the processes of a new user namespace, and never those of the real root.

@@ -312,7 +312,7 @@ fn what_comes_before_a_chosen_fork_is_named() {
 fn a_workload_that_waits_for_the_fork_has_each_seeds_own_seed_and_all_share_one_snapshot() {
     let scenario = SCENARIO
         .replace("start_time: 1s..5s", "after: server")
-        .replace("/scenario/client.sh", "'/scenario/client.sh {seed}'");
+        .replace("/scenario/client.sh", "'/scenario/client.sh {seed} /tmp/log-{seed}'");
     let bench = slow_bench(&scenario);
     bench.write("client.sh", "echo seed $1; exec sleep 99");
     let sweep =

@@ -112,3 +112,26 @@ fn an_import_is_as_private_as_its_variables_and_a_store_as_its_image() {
         );
     }
 }
+
+#[test]
+fn what_is_made_of_a_private_run_is_private_whatever_becomes_of_the_scenario() {
+    rustix::process::umask(Mode::from(0o022));
+    let bench = Bench::default();
+    bench.write("app/s.yaml", alone("false", ""));
+    fs::set_permissions(bench.path("app/s.yaml"), Permissions::from_mode(0o600)).unwrap();
+    bench.tidelock("run app/s.yaml --out run").expect(1);
+    bench.tidelock("sweep app/s.yaml --seeds 1 --store store").expect(1);
+    bench.tidelock("bundle run").expect(0);
+    fs::set_permissions(bench.path("app/s.yaml"), Permissions::from_mode(0o644)).unwrap();
+    for command in [
+        "replay run.bundle --out again",
+        "shrink run --out small",
+        "report run --out run.html",
+        "report store --out store.html",
+    ] {
+        bench.tidelock(command).expect(0);
+    }
+    for copy in ["again/trace/attachments", "small/trace/attachments", "run.html", "store.html"] {
+        assert_eq!(mode(&bench.path(copy)) & 0o077, 0, "{copy}");
+    }
+}

@@ -131,7 +131,8 @@ impl<'a> Shrinking<'a> {
         let mut draft = tempfile::Builder::new()
             .permissions(PermissionsExt::from_mode(0o666))
             .tempfile_in(self.scratch.path())?;
-        Readers::of(&self.case.run.folder().metadata()?).confine(draft.as_file())?;
+        let run = self.case.run.folder();
+        Readers::of(&run.metadata()?).and(Recipe::readers_in(run)).confine(draft.as_file())?;
         draft.write_all(text.as_bytes())?;
         label_if_hidden(draft.path())?;
         Ok(draft.persist(&self.best_file).map(drop)?)

@@ -259,7 +259,9 @@ fn run_variant(
 ) -> Result<Finished> {
     let recipe = Recipe::of(original)?;
     let path = recipe.scenario.folder().join("shrunk.yaml");
-    let mut scenario = Scenario::parse(text, &path, recipe.scenario.side_files())?;
+    let readers = recipe.scenario.places().readers_of_origin;
+    let mut scenario =
+        Scenario::parse(text, &path, recipe.scenario.side_files())?.only_for(readers);
     checkers.apply_to(&mut scenario);
     let pinned = provenance::source(original.manifest(), &recipe)?;
     // With fewer faults a program takes other paths, and may load more of what is installed here.

@@ -28,10 +28,7 @@ impl Bundled {
         for name in manifest.attachment_names() {
             attachments.insert(name.to_owned(), manifest.attachment(folder, name)?);
         }
-        let attached = folder.join(layout::ATTACHMENTS).metadata();
-        let source = source.clone().only_for(
-            attached.map(|folder| tidelock_untrusted::Readers::of(&folder)).unwrap_or_default(),
-        );
+        let source = source.clone().only_for(Recipe::readers_in(folder));
         Ok(Bundle::write(out, inputs, &source, &attachments)?)
     }
 
@@ -41,7 +38,7 @@ impl Bundled {
         // Trust goes by the manifest, so nothing counts that it doesn't vouch for.
         let attachment =
             |name: &str| Ok(manifest.checked_attachment(name, bundle.attachment(name)?)?);
-        let recipe = Recipe::read(&manifest, &attachment)?;
+        let recipe = Recipe::read(&manifest, tidelock_untrusted::Readers::at(path), &attachment)?;
         let source = bundle.source().confined_to(&recipe.inputs);
         Ok(Self { manifest, recipe, source })
     }

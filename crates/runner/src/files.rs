@@ -39,7 +39,7 @@ pub fn source_in(places: &Places) -> Result<Source> {
 
 /// Returns who may read the scenario and all its side files, as far as those are on this machine.
 pub(crate) fn readers_of_attachments(places: &Places) -> Readers {
-    let of_scenario = places.scenario.metadata().map(|file| Readers::of(&file)).unwrap_or_default();
+    let of_scenario = Readers::at(&places.scenario).and(places.readers_of_origin);
     of_scenario.and(readers_of_all(places.side_files.iter().map(PathBuf::as_path), places))
 }
 

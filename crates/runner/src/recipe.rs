@@ -7,6 +7,7 @@ use serde::Deserialize;
 use tidelock_inputs::Listing;
 use tidelock_scenario::{Course, Edition, Places, Scenario};
 use tidelock_trace::{Draft, Manifest, Run, Settings, layout};
+use tidelock_untrusted::Readers;
 
 use crate::{Error, Result};
 
@@ -55,18 +56,30 @@ impl Recipe {
         run.join(layout::ATTACHMENTS).join(SCENARIO)
     }
 
+    /// Returns who may read the scenario and the side files that the folder `run` holds.
+    pub fn readers_in(run: &Path) -> Readers {
+        Readers::at(&run.join(layout::ATTACHMENTS))
+    }
+
     pub fn of(run: &Run) -> Result<Self> {
-        Self::read(run.manifest(), &|name| Ok(run.attachment(name)?))
+        Self::read(
+            run.manifest(),
+            Self::readers_in(run.folder()),
+            &|name| Ok(run.attachment(name)?),
+        )
     }
 
     /// For a run whose trace may be in a form that this version can't read.
     pub fn in_folder(folder: &Path, manifest: &Manifest) -> Result<Self> {
-        Self::read(manifest, &|name| Ok(manifest.attachment(folder, name)?))
+        Self::read(manifest, Self::readers_in(folder), &|name| {
+            Ok(manifest.attachment(folder, name)?)
+        })
     }
 
-    /// `attachment` reads what the run has under a name.
+    /// `attachment` reads what the run has under a name, which only `readers` may.
     pub(crate) fn read(
         manifest: &Manifest,
+        readers: Readers,
         attachment: &dyn Fn(&str) -> Result<Vec<u8>>,
     ) -> Result<Self> {
         let Written { text, side_files } = Written::read(manifest, attachment)?;
@@ -76,7 +89,8 @@ impl Recipe {
         let fork = fork.as_deref().map(str::parse).transpose().map_err(Error::Recipe)?;
         let course = Course { chaos: *chaos, branches: branches.map_err(Error::Recipe)?, fork };
         let scenario = Scenario::parse_as(edition_of(manifest), &text, path, &side_files)?;
-        let (scenario, inputs) = (scenario.on_course(course)?, Self::inputs_of(manifest)?);
+        let (scenario, inputs) =
+            (scenario.only_for(readers).on_course(course)?, Self::inputs_of(manifest)?);
         Ok(Self { scenario, seed: manifest.seed, inputs })
     }
 

@@ -14,7 +14,7 @@ pub enum Edition {
     UntilFormat9,
     /// As `UntilFormat11`. Also, all seeds of chaos have mixed failures, with no long outages, rings, read-only disks or skewed choices.
     UntilFormat10,
-    /// Chaos scatters the victims of a large group, a large ring has any order, and the files of an Antithesis catalog are inputs.
+    /// Chaos scatters the victims and the rings of a large group, and the files of an Antithesis catalog are inputs.
     UntilFormat11,
     Current,
 }

@@ -72,7 +72,6 @@ pub struct Hosts {
     named: HashMap<String, Range<u32>>,
     /// How the hosts' texts are read.
     pub syntax: Syntax,
-    pub edition: crate::Edition,
     /// The seed of the hosts' [draws](Self::draw).
     pub seed: u64,
     /// What `{seed}` gives, and what `{pick:…}` draws from. After a fork they may be other than that.
@@ -106,7 +105,6 @@ impl Hosts {
             shown_seed: 0,
             seed_of_picks: 0,
             keeps_seed: false,
-            edition: crate::Edition::Current,
             map: Map::default(),
             prepares: !document.prepare.is_empty(),
             prepared: None,

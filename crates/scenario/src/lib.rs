@@ -157,7 +157,14 @@ impl Scenario {
         }
         let built =
             Self::build(self.edition, self.text, &self.path, course, reader_of(&self.side_files))?;
+        let built = built.only_for(self.places.readers_of_origin);
         Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
+    }
+
+    /// Says that its text and its side files come from a place that only `readers` can read.
+    pub fn only_for(mut self, readers: tidelock_untrusted::Readers) -> Self {
+        self.places.readers_of_origin = readers;
+        self
     }
 
     pub fn edition(&self) -> Edition {
@@ -249,7 +256,6 @@ impl Scenario {
             document.add_routers();
             let map = Map::read(&document, &mut read_and_keep)?;
             let mut hosts = Hosts::draw(&document, map, seed.unwrap_or(document.general.seed))?;
-            hosts.edition = edition;
             let filled = parameters::filled(&text);
             let network = Network::read(&document, &mut hosts, &filled, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;

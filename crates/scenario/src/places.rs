@@ -10,6 +10,7 @@ use std::{env, fs, io};
 
 use tidelock_protocol::lower::IMAGES;
 use tidelock_protocol::world::SCENARIO_FOLDER;
+use tidelock_untrusted::Readers;
 use walkdir::WalkDir;
 
 use crate::ReadSideFile;
@@ -83,6 +84,8 @@ pub struct Places {
     /// The real scenario file, and its side files. A run holds a copy of each.
     pub scenario: PathBuf,
     pub side_files: Vec<PathBuf>,
+    /// Who may read the run or the bundle that the scenario has come from.
+    pub readers_of_origin: Readers,
     /// The mounts, by the guest's path, that are there only to hold the source of a bind.
     pub(crate) only_for_binds: Vec<String>,
     pub(crate) notice: Option<String>,
@@ -154,6 +157,7 @@ impl Places {
             has_template: template.is_some(),
             scenario: PathBuf::new(),
             side_files: Vec::new(),
+            readers_of_origin: Readers::default(),
             only_for_binds,
             notice,
             folder,

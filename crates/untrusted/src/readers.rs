@@ -29,6 +29,11 @@ impl Readers {
         Self { withheld, group: (withheld == OTHERS).then_some(file.gid()) }
     }
 
+    /// The same for what is at `path`, which is everybody if nothing is.
+    pub fn at(path: &Path) -> Self {
+        path.metadata().map(|file| Self::of(&file)).unwrap_or_default()
+    }
+
     /// Those who may reach and read the real `path`, which is everybody if nothing is there. The folder `shared`
     /// and its parents don't count.
     pub fn on_the_way(path: &Path, shared: &Path) -> Self {

@@ -162,6 +162,9 @@ fn outlives_mortal_workers() -> bool {
     let mut tired = rig.worker("mortal", &format!("NUMBER=1; {hook}"));
     eventually("an end", || tired.has_ended() || sweep.has_ended());
     if !log(&tired).contains("Control") {
+        if sweep.has_ended() {
+            end(sweep).expect(0).says("2 passed");
+        }
         return false;
     }
     assert!(tired.has_ended());

@@ -3,8 +3,9 @@ use std::path::PathBuf;
 use tidelock_hunt::Known;
 use tidelock_protocol::call::signature;
 use tidelock_report::measures;
+use tidelock_runner::Recipe;
 use tidelock_sweep::Sweep;
-use tidelock_untrusted::Escaped;
+use tidelock_untrusted::{Escaped, Readers};
 
 use crate::error::{Error, Exit, Result};
 use crate::sweeping::triage::triage;
@@ -42,8 +43,13 @@ pub struct ReportCommand {
 impl ReportCommand {
     pub fn execute(self) -> Result<Exit> {
         let file = self.out.clone().unwrap_or_else(|| default_names::after(&self.path, "html"));
+        // A page quotes the scenario and what guests have printed.
+        let readers = Readers::at(&self.path).and(Recipe::readers_in(&self.path));
+        let readers = if self.fleet.is_none() { readers } else { Readers::default() };
         let write = |page: String| {
-            output::write_file(&file, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
+            output::write_file_for(readers, &file, |out| {
+                Ok(write!(out, "{}", Escaped::lines(page))?)
+            })
         };
         match StoreAddress::unless_run(&self.path, self.fleet) {
             Some(_) if self.around.is_some() => {

@@ -6,7 +6,6 @@
 //! lists that are cut short here must add what it learns to [`foreknowledge`].
 
 use tidelock_protocol::counted::Metering;
-use tidelock_protocol::lower::SCRATCH_DIRS;
 use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Rule};
 use tidelock_protocol::world::strike::{Site, Trigger, TriggeredFault};
 use tidelock_protocol::world::{HostPlan, World};
@@ -49,12 +48,8 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
                 for process in plan.processes.iter_mut().filter(|process| process.start >= fork.at)
                 {
                     process.start = fork.at;
-                    // Until it starts, its command only shows guests the entries of scratch folders that it names.
-                    let names_scratch = |text: &String| {
-                        SCRATCH_DIRS.iter().any(|folder| text.contains(&format!("{folder}/")))
-                    };
-                    process.arguments.retain(names_scratch);
-                    process.environment.retain(names_scratch);
+                    process.arguments.clear();
+                    process.environment.clear();
                 }
             }
             _ => bytes.extend(world.seed().to_le_bytes()),

@@ -154,7 +154,14 @@ impl Origin {
         if self.reach != LowerVisibility::Mentioned {
             return BTreeSet::new();
         }
-        let planned = kernel.plan.processes.iter().flat_map(|process| {
+        // The seeds of a fork may give a later process different commands, and share all that comes before it.
+        let coming_fork = kernel.plan.fork.filter(|fork| kernel.now < fork.at);
+        let known = kernel
+            .plan
+            .processes
+            .iter()
+            .filter(|process| coming_fork.is_none_or(|fork| process.start < fork.at));
+        let planned = known.flat_map(|process| {
             [&process.path].into_iter().chain(&process.arguments).chain(&process.environment)
         });
         let linked = kernel.filesystem.scratch_targets.iter().map(Vec::as_slice);

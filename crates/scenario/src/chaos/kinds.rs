@@ -11,6 +11,7 @@ use tidelock_protocol::{HostId, Span};
 
 use super::sets::Runs;
 use super::{Bounds, log_uniform, pick};
+use crate::Edition;
 use crate::document::{FaultKind, Preset, Signal};
 use crate::faults::ring::{self, Ring};
 use crate::faults::{hold, usual_grace};
@@ -24,6 +25,8 @@ const SLOWNESS_SHARE: Range<u64> = 8..1000;
 const PACKETS_PER_LOSS: Range<u64> = 2..50;
 /// A flaky disk fails one call in so many.
 const CALLS_PER_ERROR: Range<u64> = 2..32;
+/// A larger ring is shuffled in so many stretches.
+const RING_STRETCHES: usize = 32;
 /// A throttled processor is so many times slower.
 const SLOWDOWN: Range<u64> = 2..50;
 
@@ -269,8 +272,11 @@ impl Kind {
                 [vec![HostFault::Evict], kind.faults(target, outage, random)].concat()
             }
             Self::Ring => {
-                let hosts = target.bounds.hosts;
-                Ring::new(hosts, target.members, random.draw()).firewalls(hosts, target.victim)
+                let Bounds { hosts, edition, .. } = *target.bounds;
+                let stretches =
+                    if edition > Edition::UntilFormat11 { RING_STRETCHES } else { usize::MAX };
+                Ring::in_stretches(hosts, target.members, random.draw(), stretches)
+                    .firewalls(hosts, target.victim)
             }
             Self::SlowDisk => vec![HostFault::SlowDisk { latency: slowness(random), files }],
             Self::HungDisk => vec![HostFault::HungDisk { files }],

@@ -6,21 +6,22 @@ use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::{Direction, Flows};
 
 use super::peer_ranges;
-use crate::Edition;
 use crate::hosts::Hosts;
 
 pub const MIN_HOSTS: usize = 4;
-/// A host needs a firewall for each run of ids that it shuts out, so a larger ring is shuffled in so many stretches.
-const MAX_STRETCHES: usize = 32;
 
 pub struct Ring(Vec<HostId>);
 
 impl Ring {
     /// `draw` decides the order.
     pub fn new(hosts: &Hosts, members: &[HostId], draw: u64) -> Self {
-        let is_large = members.len() > MAX_STRETCHES && hosts.edition > Edition::UntilFormat11;
-        let length = if is_large { members.len().div_ceil(MAX_STRETCHES) } else { 1 };
-        let mut stretches = Vec::from_iter(members.chunks(length));
+        Self::in_stretches(hosts, members, draw, members.len())
+    }
+
+    /// The same, with the members shuffled in at most `count` stretches. A host needs a firewall for each run of ids that it shuts out.
+    pub fn in_stretches(hosts: &Hosts, members: &[HostId], draw: u64, count: usize) -> Self {
+        let mut stretches =
+            Vec::from_iter(members.chunks(members.len().div_ceil(count.max(1)).max(1)));
         stretches.sort_by_cached_key(|stretch| {
             Random::new(draw, &hosts.all[stretch[0].index()].name, "ring").draw()
         });

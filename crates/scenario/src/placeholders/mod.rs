@@ -279,19 +279,21 @@ impl<'a> Filler<'a> {
         Ok(Self { host, depth: self.depth + 1, ..self.clone() })
     }
 
+    /// Fills in a part of a placeholder that must be known now, such as a host's name.
+    fn value_within(&self, text: &str) -> Result<String> {
+        Self { keeps_seed: false, ..self.deeper(self.host)? }.fill(text)
+    }
+
     /// The name may have placeholders of its own, as `db{index}` does.
     fn members(&self, name: &str) -> Result<&'a [HostInstance]> {
-        let ids = self.hosts.require(&self.deeper(self.host)?.fill(name)?, &self.bytes)?;
+        let ids = self.hosts.require(&self.value_within(name)?, &self.bytes)?;
         Ok(&self.hosts.all[ids.start as usize..ids.end as usize])
     }
 
     /// Returns `count` other members of `group`, or all if there are fewer. They are the same wherever the host
     /// asks, and a higher count only adds to them.
     fn picks(&self, group: &str, count: &str) -> Result<Vec<&'a HostInstance>> {
-        let (members, count) = (
-            self.members(group)?,
-            Self { keeps_seed: false, ..self.deeper(self.host)? }.fill(count)?,
-        );
+        let (members, count) = (self.members(group)?, self.value_within(count)?);
         let help = "write `{pick:GROUP:COUNT:SEPARATOR:TEXT}`";
         let count: usize =
             count.parse().map_err(|_| self.mistake(format!("`{count}` is no count"), help))?;

@@ -213,3 +213,14 @@ hosts:
         assert_eq!((commands[0], &whole.files), (commands[1], &part.files));
     }
 }
+
+#[test]
+fn a_variant_keeps_the_peer_that_the_seed_has_chosen() {
+    let text = "general: { stop_time: 10s }
+hosts: { db: { count: 6, processes: [{ path: ./a, args: '{index} {address:db{(index+{seed})%count}}' }] } }";
+    let scenario = parse(text).unwrap();
+    let mut variant = Variant::whole(&scenario, 7).unwrap();
+    variant.hosts = vec![HostId(5)];
+    let [whole, part] = [text, &variant.text()].map(|text| plan(resolve(text, 7).world(), "db5"));
+    assert_eq!(whole.processes[0].arguments, part.processes[0].arguments);
+}

@@ -10,5 +10,7 @@ plan; up a b c s1 s2 s3; whole
 stop c a; start a
 within 20 serving 2 && gone "the two serve"
 stop a; start a --without c
+began=$SECONDS
 within 300 serving 2 || unsure "the control: $(said 6)"
+((SECONDS - began <= 20)) || gone "this machine is too slow to show it"
 bug "the two served only with --without c"

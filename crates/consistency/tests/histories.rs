@@ -86,6 +86,32 @@ proptest! {
     }
 }
 
+/// A write of its `place`, or a read of any value.
+fn call_with_own_value(random: &mut fastrand::Rng, place: u64) -> Call {
+    let (f, value) = if random.bool() { ("write", place) } else { ("read", random.u64(..=place)) };
+    let (start, is_open) = (random.u64(1..12), f == "write" && random.bool());
+    call(f, json!(value), if is_open { "info" } else { "ok" }, start, start + random.u64(1..4))
+}
+
+/// With reads of only that value, which the register has by then, a loss is all that can be wrong.
+#[test]
+fn a_loss_is_found_exactly_if_no_order_explains_the_final_value() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut losses = 0;
+    for _ in 0..5000 {
+        let mut calls = Vec::from_iter((0..7).map(|place| call_with_own_value(&mut random, place)));
+        calls.retain(|call| call.f == "write" || call.value == 0);
+        let is_legal = |calls: &[Call]| has_legal_order(&Value::Null, &Vec::from_iter(calls));
+        if is_legal(&calls) {
+            calls.push(call("read", json!(0), "ok", 20, 21));
+            let is_lost = !check_no_lost_writes(&history(&calls)).is_empty();
+            assert_eq!(is_lost, !is_legal(&calls), "{calls:?}");
+            losses += u32::from(is_lost);
+        }
+    }
+    assert!(losses > 100);
+}
+
 /// Ten clients of a correct register, one of whose changes in twenty times out.
 fn long_history(distinct_values: u64) -> Vec<Call> {
     let mut random = tidelock_protocol::random::Random::new(distinct_values, "", "");
@@ -252,4 +278,30 @@ fn clients_with_no_name_are_told_apart_by_their_writers() {
     assert_eq!(judge([2, 3, 2, 3]), Ok(vec![]));
     assert_eq!(judge([2, 3, 2, 4]), Ok(vec![]));
     assert_eq!(judge([2, 3, 4, 5]), Err(AnomalyKind::Undecided));
+}
+
+#[test]
+fn a_write_that_is_known_to_have_come_earlier_hides_no_lost_one() {
+    let is_lost = |calls: &[Call]| {
+        let all = [calls, &[call("read", json!(1), "ok", 20, 21)]].concat();
+        let is_lost = kinds(check_no_lost_writes(&history(&all))) == [AnomalyKind::Violation];
+        assert_eq!(is_lost, !has_legal_order(&Value::Null, &Vec::from_iter(&all)), "{calls:?}");
+        is_lost
+    };
+    let (open, last) =
+        (call("write", json!(1), "info", 1, 2), call("write", json!(2), "ok", 10, 11));
+    let between = |calls: &[Call]| is_lost(&[&[open.clone(), last.clone()], calls].concat());
+    let seen = |value: u32| call("read", json!(value), "ok", 7, 8);
+    assert!(!between(&[]));
+    assert!(between(&[seen(1)]));
+    assert!(!between(&[seen(1), call("write", json!(1), "info", 3, 4)]));
+    assert!(between(&[call("cas", json!([1, 3]), "ok", 3, 4)]));
+    assert!(between(&[call("cas", json!([1, 3]), "info", 3, 4), seen(3)]));
+    assert!(is_lost(&[open.clone(), call("cas", json!([1, 2]), "ok", 3, 4)]));
+    assert!(is_lost(&[call("write", json!(1), "ok", 1, 15), seen(1), last.clone()]));
+
+    let first = call("write", json!(0), "ok", 1, 2);
+    let swap = |old: u32| call("cas", json!([old, 1]), "info", 3, 4);
+    assert!(is_lost(&[first.clone(), swap(0), last.clone()]));
+    assert!(!is_lost(&[first, swap(2), last]));
 }

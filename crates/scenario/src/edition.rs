@@ -15,6 +15,7 @@ pub enum Edition {
     /// As `UntilFormat11`. Also, all seeds of chaos have mixed failures, with no long outages, rings, read-only disks or skewed choices.
     UntilFormat10,
     /// Chaos scatters the victims and the rings of a large group, and the files of an Antithesis catalog are inputs.
+    /// Checks may share a name, and churn cuts a stop short after half of the absence.
     UntilFormat11,
     Current,
 }
@@ -22,6 +23,9 @@ pub enum Edition {
 impl Edition {
     /// Writes into `document` the defaults that have changed since, so that its variants have them too.
     pub(crate) fn apply_to(self, document: &mut Document) {
+        if self > Self::UntilFormat11 {
+            crate::checks::part_namesakes(document);
+        }
         if self > Self::UntilFormat9 {
             return;
         }

@@ -3,12 +3,16 @@
 
 mod checker;
 mod mentions;
+mod names;
 pub(crate) mod pattern;
 mod slips;
 
 use tidelock_protocol::{HostId, Instant};
 
 pub use self::checker::Checker;
+pub use self::names::check_signatures;
+pub(crate) use self::names::part_namesakes;
+use self::names::{name_of, signature_of};
 pub use self::pattern::{Pattern, refuse_impossible};
 pub use self::slips::refuse_slips;
 use crate::ReadSideFile;
@@ -118,45 +122,6 @@ pub fn checker_commands(text: &str) -> Vec<String> {
     let checks = Document::parse(text).map(|document| document.checks).unwrap_or_default();
     let commands = checks.iter().filter_map(|check| check.run.as_ref());
     commands.map(|words| Vec::from_iter(words.0.iter().map(show)).join(" ")).collect()
-}
-
-/// Returns the signatures with which the checks in a scenario's text can fail.
-pub fn check_signatures(text: &str) -> Vec<String> {
-    let checks = Document::parse(text).map(|document| document.checks).unwrap_or_default();
-    let named = checks.iter().filter(|check| check.assertions.is_none());
-    named.map(|check| signature_of(&name_of(check))).collect()
-}
-
-fn signature_of(name: &str) -> String {
-    format!("check `{name}`")
-}
-
-fn name_of(check: &document::Check) -> String {
-    match check {
-        document::Check { name: Some(name), .. } => name.clone(),
-        document::Check { must_print: Some(text), .. } => format!("must print /{}/", text.value),
-        document::Check { must_not_print: Some(text), .. } => {
-            format!("must not print /{}/", text.value)
-        }
-        document::Check { measure: Some(name), .. } => {
-            let bounds = measures::written_bounds(check);
-            let bounds = bounds.map(|(statistic, range)| format!("{statistic} {}", range.value));
-            format!("{}: {}", name.value, Vec::from_iter(bounds).join(", "))
-        }
-        document::Check { deadline: Some(time), .. } => format!("must end by {time}"),
-        document::Check { run: Some(command), .. } => command.0.join(" "),
-        document::Check { history: Some(consistency), .. } => String::from(match consistency {
-            Consistency::Linearizable => "linearizable",
-            Consistency::NoLostWrites => "no lost writes",
-            Consistency::ReadCommitted => "read committed",
-            Consistency::SnapshotIsolation => "snapshot isolation",
-            Consistency::Serializable => "serializable",
-            Consistency::StrictSerializable => "strict serializable",
-            Consistency::NoLostMessages => "no lost messages",
-            Consistency::NoRepeatedMessages => "no repeated messages",
-        }),
-        _ => "assertions".into(),
-    }
 }
 
 fn requirement(

@@ -8,6 +8,7 @@ mod forks;
 mod format;
 mod graphs;
 mod mistakes;
+mod names;
 mod parameters;
 mod placeholders;
 mod places;

@@ -178,3 +178,23 @@ faults: [{ do: churn, hosts: peer, online: 1min..9min, offline: 1min..9min }]";
         bench.tidelock("trace hosts run").expect(0).stdout.lines().nth(1).unwrap().len() > 1 << 16
     );
 }
+
+#[test]
+fn a_stop_gets_all_of_its_grace_however_short_the_absence_is() {
+    let bench = Bench::default();
+    let slow = |offline: &str, end: &str| {
+        let churn = format!("online: 3s, offline: {offline}, leave: stop, between: 0s..20s");
+        let trap = format!("trap 'sleep 8; echo stops $(now); {end}'");
+        edited(&one_peer(&churn, ""), &[("trap 'echo stops $(now); exit'", &trap)])
+    };
+    for (offline, times) in [("10s", [11, 13, 24, 26]), ("2s", [11, 12, 21, 22])] {
+        bench.run(&slow(offline, "exit"), offline, "").expect(0);
+        let output = bench.output(offline, "peer0", "stdout");
+        let printed = output.lines().map(|line| line.split(' ').nth(1).unwrap().parse().unwrap());
+        assert_eq!(Vec::<u32>::from_iter(printed.skip(1)), times, "{output}");
+        bench
+            .run(&slow(offline, "exit 7"), &format!("{offline}-rude"), "")
+            .expect(1)
+            .says("with 7");
+    }
+}

@@ -48,19 +48,13 @@ impl Lifecycle {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Absence {
     pub from: Instant,
-    /// It may be never.
+    /// The latest time at which the host's power goes off.
+    pub halts_by: Instant,
+    /// It may be never. A host that is still stopping by then comes back when it has halted.
     pub until: Instant,
     pub leaving: Leaving,
     /// The host comes back with its disk as it was installed, and with the next of its spare addresses.
     pub renews_identity: bool,
-}
-
-impl Absence {
-    /// The latest time at which the host's power goes off. It is off for at least half the absence.
-    pub fn halts_by(self) -> Instant {
-        let Leaving::Stop { grace, .. } = self.leaving else { return self.from };
-        self.from + grace.min(Span::from_nanos((self.until - self.from).as_nanos() / 2))
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

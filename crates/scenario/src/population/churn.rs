@@ -18,7 +18,7 @@ use crate::document::units::{Fraction, Time};
 use crate::document::{Document, Fault, Located, Signal};
 use crate::error::Result;
 use crate::hosts::Hosts;
-use crate::{Scenario, faults};
+use crate::{Edition, Scenario, faults};
 
 const KEYS: [&str; 10] = [
     "do",
@@ -156,7 +156,7 @@ impl Scenario {
             for id in chosen {
                 let name = &self.hosts.all[id.index()].name;
                 let stream = |at, purpose: &str| Random::new(seed_at(at), name, purpose);
-                all[id.index()] = absences_of(churn, self.stop_time(), stream)?;
+                all[id.index()] = absences_of(churn, self.edition, self.stop_time(), stream)?;
             }
         }
         for host in (0..all.len() as u32).map(HostId) {
@@ -169,15 +169,22 @@ impl Scenario {
     }
 }
 
-/// A new identity has a new public address, so the host's router is replaced too. The host has halted by then.
+/// A new identity has a new public address, so the host's router is replaced too. That waits until the host
+/// has halted, or is about to come back.
 fn of_router(absence: &Absence) -> Option<Absence> {
-    let from = absence.halts_by() + Span::from_nanos(1);
-    absence.renews_identity.then_some(Absence { from, leaving: Leaving::Crash, ..*absence })
+    let from = absence.halts_by.min(absence.until - LEAST_TIME / 2) + Span::from_nanos(1);
+    absence.renews_identity.then_some(Absence {
+        from,
+        halts_by: from,
+        leaving: Leaving::Crash,
+        ..*absence
+    })
 }
 
 /// `stream` gives the random stream for something that is decided at some time.
 fn absences_of(
     churn: &Located<Fault>,
+    edition: Edition,
     stop_time: Instant,
     stream: impl Fn(Instant, &str) -> Random,
 ) -> Result<Vec<Absence>> {
@@ -185,10 +192,7 @@ fn absences_of(
         .between
         .map_or((Instant::ZERO, stop_time), |times| (times.low.instant(), times.high.instant()));
     let signal = churn.signal.unwrap_or(Signal::TERMINATE);
-    let stop = Leaving::Stop {
-        signal: signal.0,
-        grace: churn.grace.map_or(faults::usual_grace(signal), Time::span),
-    };
+    let grace = churn.grace.map_or(faults::usual_grace(signal), Time::span);
     let mut absences = Vec::new();
     while absences.len() < MAX_ABSENCES {
         let stream = |at, what| stream(at, &format!("{what} {}", absences.len()));
@@ -205,10 +209,17 @@ fn absences_of(
         arrival = end_of("absence", from, churn.offline.as_deref());
         let way = churn.leave.as_ref().map(|ways| *ways.draw(&mut stream(from, "way to leave")));
         let chance = churn.new_identity.map_or(0, |share| share.0);
+        let stop = Leaving::Stop { signal: signal.0, grace };
+        let (leaving, wait) = match way {
+            None | Some(Leave::Crash) => (Leaving::Crash, Span::ZERO),
+            _ if edition <= Edition::UntilFormat11 => (stop, grace.min((arrival - from) / 2)),
+            _ => (stop, grace),
+        };
         absences.push(Absence {
             from,
+            halts_by: from + wait,
             until: arrival,
-            leaving: if way == Some(Leave::Stop) { stop } else { Leaving::Crash },
+            leaving,
             renews_identity: stream(from, "identity").below(Fraction::WHOLE.0) < chance,
         });
         if arrival >= stop_time {

@@ -413,3 +413,20 @@ fn chaos_does_not_wait_for_a_spare_and_spares_it_until_it_is_ready() {
     let first = faults(&bench, "long").into_iter().find(|it| it.1 == "spare");
     assert!(first.is_some_and(|(at, ..)| at > 31_000_000));
 }
+
+#[test]
+fn the_steps_before_a_late_server_are_spared_too() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 60s }
+hosts:
+  db:
+    processes:
+      - { path: sh, args: [-ec, 'mkdir data; sleep 2'], runs: once, start_time: 20s }
+      - { path: bash, args: [-ec, 'mkdir data/more; sleep 2'], runs: once, after: ./sh }
+      - { path: dash, args: [-c, 'echo up; exec sleep 99'], after: ./bash, ready: { prints: up }, expected_final_state: running }
+chaos: { may_fail: [db], failures: [crashes] }";
+    bench.write("s.yaml", scenario);
+    bench.tidelock("sweep s.yaml --seeds 1..20 --store store --jobs 2").expect(0);
+    let output = bench.tidelock("trace output store").expect(0).stdout;
+    assert!(output.lines().filter(|line| line.ends_with("up")).count() > 40, "{output}");
+}

@@ -6,6 +6,7 @@
 
 use tidelock_protocol::order::Outcome;
 use tidelock_protocol::record::{Action, State, Status};
+use tidelock_protocol::world::ProcessPlan;
 use tidelock_protocol::world::lifecycle::{Meaning, Port, Probe, Readiness};
 
 use super::service::{self, Phase, view};
@@ -89,11 +90,20 @@ pub fn kill_try(kernel: &mut Kernel, first: Pid) {
     }
 }
 
-/// Whether some service has started, and has never yet shown its sign.
+/// Whether some service has started and has never yet been ready, and a first sign depends on that.
 pub fn awaits_first_sign(kernel: &Kernel) -> bool {
-    kernel.supervisor.services.iter().zip(&kernel.plan.processes).any(|(service, plan)| {
-        service.has_started && !service.progress.was_ever_ready && plan.lifecycle.ready.is_shown()
+    (0..).zip(&kernel.supervisor.services).any(|(place, service)| {
+        service.has_started && !service.progress.was_ever_ready && leads_to_sign(kernel, place)
     })
+}
+
+/// Whether the service shows a sign, or is a step such as `initdb`, for which one that does waits.
+fn leads_to_sign(kernel: &Kernel, place: u32) -> bool {
+    let waits = |(other, plan): (u32, &ProcessPlan)| {
+        plan.lifecycle.after_own.contains(&place) && leads_to_sign(kernel, other)
+    };
+    view(kernel, place).1.lifecycle.ready.is_shown()
+        || kernel.plan.chaos.spares_first_steps && (0..).zip(&kernel.plan.processes).any(waits)
 }
 
 /// Whether all that the service starts after is ready, or has been and is now shut down.
@@ -144,8 +154,8 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
     state::settle(kernel, place);
     if !core::mem::replace(&mut progress(kernel, place).was_ever_ready, true) {
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));
-        if kernel.plan.chaos.spares_first_starts && view(kernel, place).1.lifecycle.ready.is_shown()
-        {
+        let took_time = view(kernel, place).1.lifecycle.ready != Readiness::Started;
+        if kernel.plan.chaos.spares_first_starts && took_time && leads_to_sign(kernel, place) {
             super::installation::sync_if_complete(kernel);
         }
     }

@@ -22,6 +22,8 @@ pub struct ChaosPlan {
     pub after_barrier: Option<u32>,
     /// Nor while a process of the host has started, and has yet to show its first sign of readiness.
     pub spares_first_starts: bool,
+    /// With that: nor while a step is under way for which such a process waits.
+    pub spares_first_steps: bool,
     /// Given if the host may fail: when chaos begins, and when it is over. What the host has
     /// installed by the time that it can first be struck is put on its disk.
     pub syncs_installation: Option<(Instant, Instant)>,

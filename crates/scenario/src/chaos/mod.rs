@@ -293,6 +293,7 @@ pub fn plans(scenario: &Scenario, seed: u64) -> Result<Vec<ChaosPlan>> {
             since,
             after_barrier: None,
             spares_first_starts,
+            spares_first_steps: edition > Edition::UntilFormat11,
             syncs_installation,
             longest_delay,
             restarts,

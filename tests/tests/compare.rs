@@ -96,3 +96,30 @@ fn seeds_that_share_their_start_are_refused() {
         ended.expect(2).says("share one start");
     }
 }
+
+#[test]
+fn a_figure_with_no_bound_on_its_difference_is_undecided() {
+    let bench = Bench::default();
+    let script = "for _ in $(seq $2); do : $SRANDOM; done
+(( $1 > 6 )) || echo rare $(( (100 + SRANDOM % 10) * $2 ))
+for name in {a,b,c,d}{,,,,,,,}; do echo $name $(( SRANDOM % 1000 )); done";
+    bench.write("node.sh", script);
+    let measure = |name| format!("  {name}: {{ value: '^{name} (\\d+)' }}\n");
+    let scenario = "parameters: { slowness: 1 }
+general: { stop_time: 5s }
+hosts: { node: { processes: [{ path: bash, args: '/scenario/node.sh {seed} {slowness}' }] } }
+measures:\n";
+    bench
+        .write("s.yaml", scenario.to_owned() + &["rare", "a", "b", "c", "d"].map(measure).concat());
+    let ended = bench.tidelock("compare s.yaml --set slowness=1,50 --store store --jobs 2");
+    let table = ended.expect(1).stdout;
+    let row = table.lines().find(|row| row.starts_with("rare mean")).unwrap();
+    assert!(row.ends_with("undecided: too few seeds"), "{table}");
+}
+
+#[test]
+fn seeds_that_are_all_equal_give_no_interval() {
+    let ended = bench().tidelock("compare s.yaml s.yaml --seeds 1..6 --store same --jobs 2");
+    let table = ended.expect(0).says("equal in each seed").says("up to 39.4% of all seeds").stdout;
+    assert!(!table.contains("% to "), "{table}");
+}

@@ -106,9 +106,8 @@ impl<'a> Comparison<'a> {
                 let pairs = Vec::from_iter(pairs.iter().flatten().copied());
                 let is_all_reached = pairs.iter().all(|&pair| pair == (1.0, 1.0));
                 if figure.1 != Statistic::Reached || !is_all_reached {
-                    let (labels, least) =
-                        ([baseline, variant].map(|one| &*one.label), seeds_needed(risk));
-                    differences.push(Difference::of(figure, labels, &pairs, interval, least));
+                    let labels = [baseline, variant].map(|one| &*one.label);
+                    differences.push(Difference::of(figure, labels, &pairs, interval));
                 }
             }
         }
@@ -116,10 +115,14 @@ impl<'a> Comparison<'a> {
     }
 
     fn method(&self) -> String {
+        let seeds = self.variants.iter().map(|variant| variant.runs.len()).min().unwrap_or(0);
+        let unseen = 1.0 - (1.0 - self.confidence).powf(1.0 / seeds as f64);
         format!(
-            "Each figure is the mean over the seeds. The intervals hold together with {}% confidence, and take at least {} seeds.",
+            "Each figure is the mean over the seeds. The intervals hold together with {}% confidence, and take at least {} seeds.\n\
+             They assume normal noise, so they leave out what these seeds have missed. That may strike up to {}% of all seeds.",
             (self.confidence * 1e4).round() / 100.0,
             least_seeds(self.variants.len(), self.confidence),
+            (unseen * 1e3).ceil() / 10.0,
         )
     }
 
@@ -180,9 +183,10 @@ impl<'a> Difference<'a> {
         [baseline, variant]: [&'a str; 2],
         pairs: &[(f64, f64)],
         interval @ Interval { mean, margin }: Interval,
-        least_seeds: usize,
     ) -> Self {
         let finite = |value: f64| value.is_finite().then_some(value);
+        // Seeds that are all equal say nothing of how large a rare difference may be.
+        let has_interval = pairs.iter().any(|(before, after)| before != after);
         let average = |pick: fn(&(f64, f64)) -> f64| {
             finite(pairs.iter().map(pick).sum::<f64>() / pairs.len() as f64)
         };
@@ -196,10 +200,10 @@ impl<'a> Difference<'a> {
             baseline_value: average(|pair| pair.0),
             variant_value: average(|pair| pair.1),
             difference: (!pairs.is_empty()).then_some(mean),
-            low: finite(mean - margin),
-            high: finite(mean + margin),
+            low: finite(mean - margin).filter(|_| has_interval),
+            high: finite(mean + margin).filter(|_| has_interval),
             verdict: match interval.excludes_zero() {
-                _ if pairs.len() < least_seeds => Finding::Undecided,
+                _ if !margin.is_finite() => Finding::Undecided,
                 true if mean > 0.0 => Finding::Higher,
                 true => Finding::Lower,
                 false => Finding::NoDifferenceShown,
@@ -220,6 +224,9 @@ impl<'a> Difference<'a> {
         let verdict = match self.verdict {
             Finding::Higher => "higher",
             Finding::Lower => "lower",
+            Finding::NoDifferenceShown if interval.is_none() => {
+                "no difference shown: equal in each seed"
+            }
             Finding::NoDifferenceShown => "no difference shown",
             Finding::Undecided if self.seeds == 0 => "undecided: no samples",
             Finding::Undecided => "undecided: too few seeds",

@@ -444,3 +444,126 @@ measures:
     assert_eq!(seen("misspelt"), ([0, 7, 1, 0, 0], None, None));
     bench.tidelock("replay run --workers 2 --disturb").expect(0);
 }
+
+#[test]
+fn an_id_that_comes_again_begins_a_new_span() {
+    let judge = |later: &str| {
+        let db = format!("sleep 0.5; echo leads; {later}");
+        let hosts = [("test", "for _ in 1 2 3; do echo killed; sleep 6; done"), ("db", &db)];
+        let rest = "measures: { failover: { from: killed, to: leads, hosts: db } }
+checks: [{ measure: failover, max: ..2s, reached: 100%.. }]";
+        Bench::default().run(&scripts(&hosts, rest), "run", "")
+    };
+    judge("sleep 6; echo leads; sleep 6; echo leads").expect(0);
+    judge("sleep 9; echo leads; sleep 3; echo leads").expect(1).says("max is 3.5");
+    judge("sleep 6; echo leads").expect(1).says("reached is 66.66%");
+}
+
+#[test]
+fn a_request_that_is_never_answered_is_missed_with_or_without_same_host() {
+    for same_host in [false, true] {
+        let judge = |answered: u32| {
+            let client = format!(
+                "for n in 1 2 3 4; do echo send $n; sleep 0.1; [ $n -gt {answered} ] || echo done $n; done"
+            );
+            let rest = format!(
+                r"measures: {{ wait: {{ from: 'send (\d)', to: 'done (\d)', same_host: {same_host} }} }}
+checks: [{{ measure: wait, reached: 99%.. }}]"
+            );
+            let hosts = [("early", &*client), ("late", &format!("sleep 1; {client}"))];
+            Bench::default().run(&scripts(&hosts, &rest), "run", "")
+        };
+        judge(4).expect(0);
+        judge(1).expect(1).says("reached is 25%");
+        judge(0).expect(1).says("reached is 0%");
+    }
+}
+
+#[test]
+fn what_is_under_way_at_the_end_counts_as_far_as_it_has_come() {
+    let hosts = [("client", "echo ask 1; sleep 1; echo answer 1; sleep 14; echo ask 2")];
+    let judge = |bound: &str| {
+        let rest = format!(
+            r"measures: {{ wait: {{ from: 'ask (\d)', to: 'answer (\d)', within: 10s }} }}
+checks: [{{ measure: wait, max: {bound} }}]"
+        );
+        Bench::default().run(&scripts(&hosts, &rest), "run", "")
+    };
+    judge("..6s").expect(0);
+    judge("..2s").expect(1).says("max is at least");
+}
+
+#[test]
+fn one_slow_sample_does_not_excuse_many_hosts_that_left() {
+    let quick = "sleep 2; echo got a";
+    let mut hosts = vec![("source", "sleep 1; echo publish a"), ("slow", "sleep 10; echo got a")];
+    hosts.extend([("first", quick), ("second", quick), ("deaf", "true"), ("mute", "true")]);
+    let judge = |online: &str| {
+        let rest = format!(
+            r"faults: [{{ do: churn, hosts: [deaf, mute], online: {online} }}]
+measures: {{ spread: {{ from: 'publish (\w+)', to: 'got (\w+)' }} }}
+checks: [{{ measure: spread, reached: 99%.. }}]"
+        );
+        Bench::default().run(&scripts(&hosts, &rest), "run", "")
+    };
+    judge("1.5s").expect(0);
+    judge("9s").expect(1).says("spans of spread were overdue");
+}
+
+/// Scrapes a server whose `page` is a Python expression of `step`, which counts tens of seconds.
+fn judge_scrapes(page: &str, keys: &str, bounds: &str) -> Ended {
+    let bench = Bench::default();
+    let server = format!(
+        "import http.server, time
+began = time.time()
+class Metrics(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        step = round((time.time() - began) / 10)
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(({page}).encode())
+http.server.HTTPServer(('', 80), Metrics).serve_forever()"
+    );
+    bench.write("server.py", server);
+    let scenario = format!(
+        "general: {{ stop_time: 45s }}
+hosts: {{ node: {{ processes: [{{ path: python3, args: /scenario/server.py, expected_final_state: running }}] }} }}
+measures: {{ m: {{ scrape: 'http://localhost/', metric: m, {keys} }} }}
+checks: [{{ measure: m, {bounds} }}]"
+    );
+    bench.run(&scenario, "run", "")
+}
+
+#[test]
+fn a_bound_is_undecided_if_scrapes_were_missed_and_nothing_bounds_those() {
+    let falls_silent = "'m 0' if step < 2 else ''";
+    judge_scrapes("'m 0'", "", "max: ..9").expect(0);
+    judge_scrapes(falls_silent, "", "max: ..9").expect(1).says("3 scrapes of m were missed");
+    judge_scrapes(falls_silent, "", "max: ..9, count: ..9").expect(1).says("were missed");
+    judge_scrapes(falls_silent, "", "max: ..9, reached: 25%..").expect(0);
+}
+
+#[test]
+fn a_rate_is_that_of_each_series_added_up() {
+    let page = |peers: &str, value: &str| {
+        format!(r#"''.join('m{{peer="%d"}} %d\n' % (peer, {value}) for peer in {peers})"#)
+    };
+    for (peers, value, bounds) in [
+        ("range(step, 9)", "1000", "max: ..0"),
+        ("range(step % 2, 2)", "1000 * peer", "max: ..0"),
+        ("range(step, 9)", "1000 + 10 * step", "min: 5..5, max: 7..7"),
+        ("[0, 1]", "[100 * step, 10 * (step % 2)][peer]", "min: 10..10, max: 11..11"),
+    ] {
+        judge_scrapes(&page(peers, value), "rate: true", bounds).expect(0);
+    }
+}
+
+#[test]
+fn measures_are_taken_again_with_the_runs_own_parameters() {
+    let bench = Bench::default();
+    let rest = "parameters: { limit: 1s }
+measures: { job: { from: go, to: done, within: {limit} } }";
+    let scenario = scripts(&[("a", "echo go; sleep 2; echo done")], rest);
+    bench.run(&scenario, "run", "--set limit=5s").expect(0);
+    assert_eq!(measures(&bench, "run --with scenario.yaml"), measures(&bench, "run"));
+}

@@ -71,7 +71,7 @@ impl Row {
             (away, "left out because their host was down"),
             (cut_off, "cut off by the end of the run"),
             (unreadable, "with no number"),
-            (repeated, "begun with an id that was in use"),
+            (repeated, "begun with an id that was still open"),
             (if self.is_undecided() { 0 } else { self.empty_runs }, "of the runs with no sample"),
         ];
         let some = counts.into_iter().filter(|&(count, _)| count > 0);

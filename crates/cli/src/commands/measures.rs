@@ -1,9 +1,11 @@
 use std::path::{Path, PathBuf};
 
 use tidelock_report::measures::{self, Row};
-use tidelock_scenario::Scenario;
+use tidelock_runner::Recipe;
+use tidelock_scenario::{Scenario, Setting};
 use tidelock_sweep::Sweep;
 use tidelock_trace::{Manifest, Measured, Run};
+use tidelock_untrusted::Escaped;
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{advise, note, print};
@@ -35,7 +37,7 @@ pub struct MeasuresCommand {
     /// List the runs of a store apart
     #[arg(long)]
     each_run: bool,
-    /// Take the measures of this scenario, which has the same hosts, from the run's trace
+    /// Take the measures of this scenario, which has the same hosts, from the run's trace. Its parameters get the run's values
     #[arg(long, value_name = "SCENARIO", conflicts_with = "each_run")]
     with: Option<PathBuf>,
 }
@@ -89,8 +91,22 @@ impl MeasuresCommand {
     }
 }
 
+/// Reads the scenario at `path`, with the values that its parameters had in the `run`.
+fn load_as_for(run: &Run, path: &Path) -> Result<Scenario> {
+    let (original, edited) = (Recipe::of(run)?.scenario, Scenario::load(path)?);
+    let mut settings = Vec::new();
+    for (name, value) in original.parameters() {
+        if edited.parameters().any(|(own, default)| own == name && default != value) {
+            note(format_args!("{name} is {}, as in the run", Escaped::field(value)));
+            settings.push(Setting { name: name.into(), value: value.into() });
+        }
+    }
+    Ok(Scenario::load_with(path, &settings)?)
+}
+
 fn take_again(run: &Path, scenario: &Path) -> Result<Vec<Measured>> {
-    let (run, scenario) = (Run::open(run)?, Scenario::load(scenario)?);
+    let run = Run::open(run)?;
+    let scenario = load_as_for(&run, scenario)?;
     crate::original::require_recorded(run.manifest(), None)?;
     let Manifest { hosts, ended_ns, .. } = run.manifest();
     // A shared edge is a host of the run, after those of the scenario.

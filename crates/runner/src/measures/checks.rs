@@ -37,8 +37,10 @@ pub fn judge(
     ended: Instant,
     verdict: &mut Verdict,
 ) {
-    let Taken { measured, doubts: Doubts { is_run_too_short, overdue, has_missed } } = taken;
+    let Taken { measured, at_least, doubts: Doubts { is_run_too_short, overdue, merged }, .. } =
+        taken;
     let Measured { name, tally: Tally { count, missed, unreadable, cut_off, .. }, .. } = measured;
+    let chances = if taken.is_of_spans { "spans" } else { "scrapes" };
     let failure = |problem: String| {
         let text = format!("check `{}`: {problem}", check.name);
         Failure::new(None, Some(ended), text, check.signature())
@@ -49,6 +51,14 @@ pub fn judge(
         Some(format!("{statistic} is {value}, which is not within {text}"))
     };
     let breaches = Vec::from_iter(bounds.iter().filter_map(breach));
+    let already_over = |Bound { statistic, range, text }: &Bound| {
+        let is_of_values = matches!(statistic, Statistic::Percentile(_) | Statistic::Mean);
+        let value = figure(at_least.as_ref().filter(|_| is_of_values)?, *statistic)?;
+        let shown = show_figure(value, *statistic, measured.unit);
+        (value > *range.end())
+            .then(|| format!("{statistic} is at least {shown}, which is not within {text}"))
+    };
+    let is_counted = checks.iter().any(|other| counts_samples(other, check));
     // Whether a bound on `reached` would break if so many more spans were missed.
     let rests_on = |excused: &u64| {
         let reached = *count as f64 / (count + missed + excused) as f64;
@@ -72,9 +82,19 @@ pub fn judge(
              Set `within` to the time that one may take"
         );
         Some(failure(problem).undecided())
-    } else if *has_missed && !checks.iter().any(|other| counts_samples(other, check)) {
+    } else if let Some(breach) = bounds.iter().find_map(already_over) {
+        let problem =
+            format!("with what was under way when a host went down or the run ended, {breach}");
+        Some(failure(problem).undecided())
+    } else if *missed > 0 && !is_counted {
         let problem = format!(
-            "{missed} spans of {name} were missed, and its figures leave those out. Bound `reached` too"
+            "{missed} {chances} of {name} were missed, and its figures leave those out. Bound `reached` too"
+        );
+        Some(failure(problem).undecided())
+    } else if *merged > 0 && (!is_counted || rests_on(&(merged + overdue))) {
+        let problem = format!(
+            "{merged} lines began a span of {name} while one was open, and may have been missed. \
+             Give each span its own id, in a group of `from` and `to`"
         );
         Some(failure(problem).undecided())
     } else {
@@ -91,6 +111,9 @@ fn counts_samples(other: &Check, check: &Check) -> bool {
     else {
         return false;
     };
-    let counts = |bound: &Bound| matches!(bound.statistic, Statistic::Count | Statistic::Reached);
+    let counts = |bound: &Bound| {
+        matches!(bound.statistic, Statistic::Count | Statistic::Reached)
+            && bound.range.start().is_finite()
+    };
     place == own && bounds.iter().any(counts)
 }

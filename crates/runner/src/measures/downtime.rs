@@ -41,7 +41,12 @@ impl Downtime {
 
     /// Whether the host was down at any of these times. It is up again at the instant at which an outage ends.
     pub fn touches(&self, times: RangeInclusive<Instant>) -> bool {
-        let later = self.outages.partition_point(|outage| outage.1 <= *times.start());
-        self.outages.get(later).is_some_and(|outage| outage.0 <= *times.end())
+        self.first_from(*times.start()) <= *times.end()
+    }
+
+    /// Returns the first time, from `start` on, at which the host was down. That may be never.
+    pub fn first_from(&self, start: Instant) -> Instant {
+        let later = self.outages.partition_point(|outage| outage.1 <= start);
+        self.outages.get(later).map_or(Instant::NEVER, |outage| outage.0.max(start))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidelock_protocol::record::{Crossing, Event, Record};
 use tidelock_protocol::text::without_colours;
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_scenario::measures::{Measure, Metric, Source};
+use tidelock_scenario::measures::{Labels, Measure, Metric, Source};
 use tidelock_scenario::{LinkDirection, Pattern};
 use tidelock_trace::{Cursor, Downlink, Result, Tally};
 
@@ -21,6 +21,8 @@ pub struct HostFindings {
 #[derive(Default)]
 pub struct Gathered {
     pub samples: Vec<f64>,
+    /// What each span or period had come to when its host went down or the run ended. Its sample would have been no less.
+    pub partial: Vec<f64>,
     pub tally: Tally,
     /// For spans, in order of time. They are paired when all hosts' are known.
     pub marks: Vec<Mark>,
@@ -33,11 +35,13 @@ pub struct Mark {
     pub is_start: bool,
 }
 
-/// The bytes that a link has carried in each whole period of a measure.
+/// The bytes that a link has carried in each period of a measure.
 struct Meter {
     place: usize,
     direction: LinkDirection,
     start: Instant,
+    /// It may cut the last period short.
+    end: Instant,
     every: Span,
     bytes: Vec<u64>,
 }
@@ -129,18 +133,17 @@ impl Meter {
     fn new(place: usize, measure: &Measure, ended: Instant) -> Option<Self> {
         let Source::Link { direction, every } = measure.source else { return None };
         let start = measure.between.start;
-        let periods =
-            (measure.between.end.min(ended).max(start) - start).as_nanos() / every.as_nanos();
-        Some(Self { place, direction, start, every, bytes: vec![0; periods as usize] })
+        let end = measure.between.end.min(ended).max(start);
+        let periods = (end - start).as_nanos().div_ceil(every.as_nanos());
+        Some(Self { place, direction, start, end, every, bytes: vec![0; periods as usize] })
     }
 }
 
 /// A packet counts in the period in which its last bit crosses.
 fn count(meters: &mut [Meter], direction: LinkDirection, crossing: Option<Crossing>, bytes: u64) {
     let Some(Crossing { end, .. }) = crossing else { return };
-    for meter in
-        meters.iter_mut().filter(|meter| meter.direction == direction && meter.start <= end)
-    {
+    let is_on = |meter: &&mut Meter| (meter.start..meter.end).contains(&end);
+    for meter in meters.iter_mut().filter(|meter| meter.direction == direction).filter(is_on) {
         let period = (end - meter.start).as_nanos() / meter.every.as_nanos();
         if let Some(sum) = meter.bytes.get_mut(period as usize) {
             *sum += bytes;
@@ -181,10 +184,14 @@ impl Gathered {
     fn read_meter(&mut self, meter: &Meter, downtime: &Downtime) {
         let (mut start, every_ns) = (meter.start, meter.every.as_nanos());
         for &bytes in &meter.bytes {
-            if downtime.touches(start..=start + Span::from_nanos(every_ns - 1)) {
+            let rate = bytes as f64 * 8e9 / every_ns as f64;
+            if start + meter.every > meter.end {
+                self.partial.push(rate);
+            } else if downtime.touches(start..=start + Span::from_nanos(every_ns - 1)) {
                 self.tally.away += 1;
+                self.partial.push(rate);
             } else {
-                self.samples.push(bytes as f64 * 8e9 / every_ns as f64);
+                self.samples.push(rate);
             }
             start += meter.every;
         }
@@ -197,26 +204,37 @@ impl Gathered {
         pages: &BTreeMap<Instant, Vec<u8>>,
         downtime: &Downtime,
     ) {
-        let mut last = None;
+        let (mut last, mut counters) = (None, BTreeMap::new());
         for (&at, lines) in pages {
-            let Some(value) = metric.sum_in(&String::from_utf8_lossy(lines)) else {
+            let series = metric.series_in(&String::from_utf8_lossy(lines));
+            if series.is_empty() {
                 let is_away = downtime.touches(at..=at);
                 *if is_away { &mut self.tally.away } else { &mut self.tally.missed } += 1;
                 continue;
-            };
-            let value = measure.scale.apply(value);
-            match last.replace((at, value)) {
-                _ if !metric.is_rate => self.add(Some(value)),
-                Some((then, _)) if downtime.touches(then..=at) => self.tally.away += 1,
-                Some((then, before)) => {
-                    // As in Prometheus, a counter that falls has begun again at zero.
-                    let growth = if value < before { value } else { value - before };
+            }
+            match last.replace(at) {
+                _ if !metric.is_rate => self.add(Some(measure.scale.apply(series.values().sum()))),
+                Some(then) if !downtime.touches(then..=at) => {
+                    let growth = measure.scale.apply(grow(&mut counters, series));
                     self.add(Some(growth * 1e9 / (at - then).as_nanos() as f64));
                 }
-                None => {}
+                then => {
+                    self.tally.away += u64::from(then.is_some());
+                    counters = series;
+                }
             }
         }
     }
+}
+
+/// Brings the `counters` up to the values of `series`, and returns by how much they have grown together. A counter that
+/// is new or has fallen has begun at zero, and one that has gone adds nothing.
+fn grow(counters: &mut BTreeMap<Labels, f64>, series: BTreeMap<Labels, f64>) -> f64 {
+    let growth = |(labels, value): (Labels, f64)| {
+        let before = counters.insert(labels, value).unwrap_or(0.0);
+        if value < before { value } else { value - before }
+    };
+    series.into_iter().map(growth).sum()
 }
 
 /// Returns the text of the groups that took part in the match, with a newline, which no line has, after each.

@@ -1,54 +1,38 @@
 //! Pairs the lines that begin spans with those that end them.
 //!
-//! A line ends its host's own open span with that id. If there is none, it ends the first that any host began with
-//! that id, once for each host. A span that is not ended before its host goes down, or never, is held against the host
-//! only if that was up, and the run went on, for as long as the span may take: `within`, or else the longest sample.
+//! Each line that a host [must answer](super::owed) begins a span there, which the host's next `to` line with that id
+//! ends. A line that comes while the span is open is a *repeat*, and the span keeps its first start.
+//!
+//! A span that is not ended before its host goes down, or never, is held against the host only if that was up, and the run
+//! went on, for as long as the span may take: `within`, or else the longest sample.
 //! One that is excused so is still *overdue* if it had been open for longer than the samples give reason to expect.
-
-use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_scenario::measures::{Measure, Spans};
-use tidelock_trace::Tally;
 
-use super::downtime::Downtime;
-use super::host::{HostFindings, Mark};
+use super::Doubts;
+use super::host::{Gathered, HostFindings};
+use super::owed::{self, Line};
 
 /// A sample of more than so many times the median says nothing of how long a span usually takes.
 const OUTLIER_FACTOR: f64 = 10.0;
 
-/// The first line that began each span, and its host.
-type Origins<'a> = BTreeMap<&'a [u8], (Instant, HostId)>;
-
 struct Pairing<'a> {
     measure: &'a Measure,
     rules: &'a Spans,
-    samples: Vec<f64>,
-    tally: Tally,
+    hosts: &'a [HostFindings],
+    gathered: Gathered,
+    doubts: Doubts,
     /// The earliest time by which one of the samples had to end.
     first_deadline: Instant,
-    /// When those spans began that the present host has ended only after it was down.
-    interrupted: Vec<Instant>,
+    unended: Vec<Begun>,
 }
 
-/// What a host has left undone.
-struct Remainder<'a> {
-    /// When it began those of its own that it never ended.
-    open: Vec<Instant>,
-    interrupted: Vec<Instant>,
-    /// The ids that it has begun or ended.
-    seen: BTreeSet<&'a [u8]>,
-}
-
-/// What the spans that gave no sample leave open.
-#[derive(Default)]
-pub struct Doubts {
-    /// No span had all of its `within` before the run ended, so none could be missed.
-    pub is_run_too_short: bool,
-    /// How many had been open for longer than the slowest sample, while their host was up and the run went on. With no
-    /// `within` that sample is what excuses them, so [outliers](OUTLIER_FACTOR) don't count.
-    pub overdue: u64,
-    pub has_missed: bool,
+struct Begun {
+    start: Instant,
+    /// The first time since then at which its host was down, which may be never.
+    down: Instant,
+    repeats: u64,
 }
 
 /// `place` is that of the `measure` among all.
@@ -58,99 +42,88 @@ pub fn pair(
     hosts: &[HostFindings],
     place: usize,
     ended: Instant,
-) -> (Vec<f64>, Tally, Doubts) {
-    let marks = |host: HostId| &hosts[host.index()].gathered[place].marks;
-    let (samples, tally, interrupted) = Default::default();
-    let mut pairing =
-        Pairing { measure, rules, samples, tally, first_deadline: Instant::NEVER, interrupted };
-    let mut origins = Origins::new();
-    for host in (0..hosts.len() as u32).map(HostId).filter(|_| !rules.same_host) {
-        for mark in marks(host).iter().filter(|mark| mark.is_start) {
-            pairing.tally.repeated += u64::from(origins.contains_key(&*mark.id));
-            let first = origins.entry(&mark.id).or_insert((mark.at, host));
-            *first = (mark.at, host).min(*first);
-        }
-    }
-    let of_host = |&host: &HostId| {
-        let downtime = &hosts[host.index()].downtime;
-        (downtime, pairing.read_host(marks(host), downtime, &origins))
-    };
-    let remainders = Vec::from_iter(measure.hosts.iter().map(of_host));
-
-    let Pairing { samples, mut tally, first_deadline, .. } = pairing;
-    let mut sorted = samples.clone();
-    sorted.sort_by(f64::total_cmp);
-    let median = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-    let [typical, longest] = [median * OUTLIER_FACTOR, f64::INFINITY].map(|limit| {
-        let slowest = sorted.iter().rfind(|&&sample| sample <= limit);
-        Span::from_nanos(slowest.map_or(0, |&sample| sample as u64))
+) -> (Gathered, Doubts) {
+    let (gathered, doubts, unended) = Default::default();
+    let first_deadline = Instant::NEVER;
+    let mut pairing = Pairing { measure, rules, hosts, gathered, doubts, first_deadline, unended };
+    let marks = hosts.iter().map(|host| &*host.gathered[place].marks);
+    owed::for_each(marks, &measure.hosts, rules.same_host, |host, starts, ends| {
+        pairing.pair(host, starts, ends);
     });
-    let (allowed, usual) = rules.within.map_or((longest, typical), |within| (within, longest));
-    let mut overdue = 0;
-    for (downtime, Remainder { open, interrupted, seen }) in remainders {
-        let unseen = origins.iter().filter(|(id, _)| !seen.contains(*id)).map(|(_, first)| first.0);
-        let own = open.into_iter().filter(|_| rules.same_host);
-        for start in
-            own.chain(unseen).chain(interrupted).filter(|start| measure.between.contains(start))
-        {
-            if downtime.touches(start..=start + allowed) {
-                tally.away += 1;
-            } else if start + allowed > ended {
-                tally.cut_off += 1;
-            } else {
-                tally.missed += 1;
-                continue;
-            }
-            overdue += u64::from(start + usual < ended && !downtime.touches(start..=start + usual));
-        }
-    }
-    let is_run_too_short = rules.within.is_some() && tally.missed == 0 && first_deadline > ended;
-    (samples, tally, Doubts { is_run_too_short, overdue, has_missed: tally.missed > 0 })
+    pairing.finish(ended)
 }
 
 impl Pairing<'_> {
-    fn read_host<'a>(
-        &mut self,
-        marks: &'a [Mark],
-        downtime: &Downtime,
-        origins: &Origins<'_>,
-    ) -> Remainder<'a> {
-        let (mut open, mut abandoned) = (BTreeMap::<&[u8], Instant>::new(), Vec::new());
-        let mut seen = BTreeSet::new();
-        for &Mark { at, ref id, is_start } in marks {
-            if is_start {
-                seen.insert(&**id);
-                match open.get(&**id) {
-                    Some(&start) if !downtime.touches(start..=at) => {
-                        self.tally.repeated += u64::from(self.rules.same_host);
-                    }
-                    _ => abandoned.extend(open.insert(id, at)),
-                }
-            } else if let Some(start) = open.remove(&**id) {
-                self.end(start, at, downtime);
-            } else if let Some(&(start, _)) = origins.get(&**id)
-                && start <= at
-                && seen.insert(id)
-            {
-                self.end(start, at, downtime);
-            }
+    /// All the lines have one id.
+    fn pair(&mut self, host: HostId, starts: &[Line], ends: &[Line]) {
+        let (between, downtime) = (&self.measure.between, &self.hosts[host.index()].downtime);
+        let mut rest = &starts[starts.partition_point(|start| start.at < between.start)..];
+        while let Some(start) = rest.split_off_first().filter(|start| start.at < between.end) {
+            let end = ends.get(ends.partition_point(|end| end < start));
+            let down = downtime.first_from(start.at);
+            let is_before_end = |line: &Line| end.is_none_or(|end| line < end);
+            let repeats = rest.partition_point(|line| line.at < down && is_before_end(line));
+            rest = &rest[repeats..];
+            let begun = Begun { start: start.at, down, repeats: repeats as u64 };
+            self.add(begun, end.map(|end| end.at).filter(|&end| end < down));
         }
-        abandoned.extend(open.into_values());
-        Remainder { open: abandoned, interrupted: std::mem::take(&mut self.interrupted), seen }
     }
 
-    fn end(&mut self, start: Instant, end: Instant, downtime: &Downtime) {
-        if !self.measure.between.contains(&start) {
-            return;
-        }
+    fn add(&mut self, begun: Begun, end: Option<Instant>) {
+        let Begun { start, repeats, .. } = begun;
+        self.gathered.tally.repeated += repeats;
         let deadline = self.rules.within.map_or(Instant::NEVER, |within| start + within);
-        if downtime.touches(start..=end.min(deadline)) {
-            self.interrupted.push(start);
-        } else if end > deadline {
-            self.tally.missed += 1;
-        } else {
-            self.samples.push((end - start).as_nanos() as f64);
-            self.first_deadline = self.first_deadline.min(deadline);
+        match end {
+            None => self.unended.push(begun),
+            Some(end) if end > deadline => self.miss(&begun),
+            Some(end) => {
+                self.gathered.samples.push((end - start).as_nanos() as f64);
+                self.first_deadline = self.first_deadline.min(deadline);
+                // Only an id shows that a repeat was a second try.
+                self.doubts.merged += if self.rules.has_ids() { 0 } else { repeats };
+            }
         }
     }
+
+    fn miss(&mut self, begun: &Begun) {
+        self.gathered.tally.missed += 1;
+        self.doubts.merged += begun.repeats;
+    }
+
+    fn finish(mut self, ended: Instant) -> (Gathered, Doubts) {
+        self.gathered.samples.sort_unstable_by(f64::total_cmp);
+        let longest = self.gathered.samples.last().map_or(0, |&sample| sample as u64);
+        let allowed = self.rules.within.unwrap_or(Span::from_nanos(longest));
+        for begun in std::mem::take(&mut self.unended) {
+            let Begun { start, down, .. } = begun;
+            if down <= start + allowed {
+                self.gathered.tally.away += 1;
+            } else if ended < start + allowed {
+                self.gathered.tally.cut_off += 1;
+            } else {
+                self.miss(&begun);
+                continue;
+            }
+            self.gathered.partial.push((down.min(ended) - start).as_nanos() as f64);
+        }
+        let Self { rules, mut gathered, doubts, first_deadline, .. } = self;
+        gathered.partial.sort_unstable_by(f64::total_cmp);
+        let overdue = match rules.within {
+            Some(_) => gathered.partial.iter().filter(|&&age| age > longest as f64).count(),
+            None => count_unmatched(&gathered.partial, &gathered.samples),
+        };
+        let is_run_too_short =
+            rules.within.is_some() && gathered.tally.missed == 0 && first_deadline > ended;
+        (gathered, Doubts { is_run_too_short, overdue: overdue as u64, ..doubts })
+    }
+}
+
+/// Returns how many of the `ages` above the median have no sample of their own that is as slow, and is no outlier. So one
+/// slow sample excuses one span at most. Both lists are sorted.
+fn count_unmatched(ages: &[f64], samples: &[f64]) -> usize {
+    let median = samples.get(samples.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let usual = samples.iter().rev().filter(|&&sample| sample <= median * OUTLIER_FACTOR);
+    let mut usual = usual.peekable();
+    let old = ages.iter().rev().take_while(|&&age| age > median);
+    old.filter(|&age| usual.next_if(|&sample| sample >= age).is_none()).count()
 }

@@ -11,8 +11,8 @@ use tidelock_protocol::{HostId, Instant, Span};
 pub use self::bounds::{Bound, Statistic};
 pub(crate) use self::bounds::{read_bounds, written_bounds};
 pub use self::numbers::{Dimension, Scale};
-pub use self::scrape::Metric;
 pub(crate) use self::scrape::add_scrapes;
+pub use self::scrape::{Labels, Metric};
 use crate::checks::{Pattern, pattern};
 use crate::document::{self, Document, LinkDirection, Located};
 use crate::error::Result;
@@ -52,6 +52,13 @@ pub struct Spans {
     pub to: Pattern,
     pub same_host: bool,
     pub within: Option<Span>,
+}
+
+impl Spans {
+    /// Whether the patterns have groups.
+    pub fn has_ids(&self) -> bool {
+        self.from.captures_len() > 1
+    }
 }
 
 impl Measure {

@@ -1,5 +1,6 @@
 //! Metrics in Prometheus's text format: where hosts fetch them, and which series a measure means.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -22,6 +23,9 @@ static URL: LazyLock<Regex> = LazyLock::new(|| {
         .expect("valid")
 });
 
+/// The names and values that tell one series of a metric from the others.
+pub type Labels = BTreeSet<(String, String)>;
+
 #[derive(Clone, Debug)]
 pub struct Metric {
     is_on_loopback: bool,
@@ -29,7 +33,7 @@ pub struct Metric {
     path: String,
     pub(super) every: Span,
     name: String,
-    labels: Vec<(String, String)>,
+    labels: Labels,
     /// Whether a sample is the metric's growth in a second.
     pub is_rate: bool,
 }
@@ -62,27 +66,28 @@ impl Metric {
             path: parts.get(3).map_or("/", |path| path.as_str()).into(),
             every,
             name: series[1].into(),
-            labels: LABEL
-                .captures_iter(labels)
-                .map(|pair| (pair[1].into(), pair[2].into()))
-                .collect(),
+            labels: labels_in(labels),
             is_rate: written.rate.as_deref() == Some(&true),
         })
     }
 
-    /// Returns the sum of this metric's series among `lines`, if there are any. It is NaN if one has no number.
-    pub fn sum_in(&self, lines: &str) -> Option<f64> {
-        let value_of = |line| {
-            let series = SERIES.captures(line).filter(|series| series[1] == self.name)?;
-            let labels = series.get(2).map_or("", |all| all.as_str());
-            let has = |(key, value): &(String, String)| {
-                LABEL.captures_iter(labels).any(|pair| pair[1] == *key && pair[2] == *value)
-            };
+    /// Returns the value of each of this metric's series among `lines`. It is NaN for one that has no number.
+    pub fn series_in(&self, lines: &str) -> BTreeMap<Labels, f64> {
+        let mut values = BTreeMap::new();
+        let all = lines.lines().filter_map(|line| SERIES.captures(line));
+        for series in all.filter(|series| series[1] == self.name) {
+            let labels = labels_in(series.get(2).map_or("", |all| all.as_str()));
             let number = series[3].split_whitespace().next().and_then(|word| word.parse().ok());
-            self.labels.iter().all(has).then_some(number.unwrap_or(f64::NAN))
-        };
-        lines.lines().filter_map(value_of).reduce(|sum, value| sum + value)
+            if self.labels.is_subset(&labels) {
+                *values.entry(labels).or_default() += number.unwrap_or(f64::NAN);
+            }
+        }
+        values
     }
+}
+
+fn labels_in(text: &str) -> Labels {
+    LABEL.captures_iter(text).map(|pair| (pair[1].into(), pair[2].into())).collect()
 }
 
 pub fn add_scrapes(measures: &[Measure], host: HostId, plan: &mut HostPlan) {

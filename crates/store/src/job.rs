@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidelock_inputs::Hash;
 use tidelock_ledger::{self as ledger, Body, Runs};
 use tidelock_trace::Digest;
@@ -16,6 +16,8 @@ pub type WorkerId = u64;
 /// Drawn at random for each order.
 pub type OrderId = ledger::Id;
 
+const DEFAULT_LEASE: Duration = Duration::from_secs(10);
+pub const MIN_LEASE: Duration = Duration::from_secs(1);
 /// Neither an order nor a worker is believed that names a longer one.
 pub const MAX_LEASE: Duration = Duration::from_secs(3600);
 /// A job that has been abandoned this often may be what kills the workers. It is split into single
@@ -70,10 +72,11 @@ pub struct Build {
 }
 
 /// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Policy {
     pub keeps_passing: bool,
     pub rerun_percent: f64,
+    #[serde(deserialize_with = "sensible_lease")]
     pub lease: Duration,
     /// Whether each result is to list its run's moments, for a hunt.
     pub notes_moments: bool,
@@ -227,6 +230,25 @@ impl Job {
     }
 }
 
+/// Stored orders of `compare` have a lease of zero, by which every worker would seem silent.
+fn sensible_lease<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+    Duration::deserialize(from).map(|lease| if lease < MIN_LEASE { DEFAULT_LEASE } else { lease })
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            keeps_passing: false,
+            rerun_percent: 0.0,
+            lease: DEFAULT_LEASE,
+            notes_moments: false,
+            screens: false,
+            first_run: None,
+            first_failure: None,
+        }
+    }
+}
+
 impl Policy {
     /// Whether `run` is to be made twice. Steps of the golden ratio spread the sample evenly over
     /// any range of seeds, where a hash would leave some ranges without one.
@@ -268,4 +290,11 @@ fn the_terms_of_a_stored_order_are_still_read() {
     assert_eq!(read_back(&order).as_ref(), Some(&order));
     order.seeds = vec![(0, u64::MAX)];
     assert_eq!(read_back(&order), None);
+}
+
+#[test]
+fn no_policy_lacks_a_lease() {
+    let stored = serde_json::json!(Policy { lease: Duration::ZERO, ..Policy::default() });
+    assert_eq!(Policy::deserialize(stored).unwrap().lease, Duration::from_secs(10));
+    assert_eq!(Policy::default().lease, Duration::from_secs(10));
 }

@@ -65,7 +65,7 @@ pub use error::{Error, Result};
 pub use expiry::ExpiredRun;
 pub use history::{History, State};
 pub use identity::{is_letter_of_name, name_with_id};
-pub use job::{Build, Job, MAX_LEASE, Order, OrderId, Policy, Terms, WorkerId};
+pub use job::{Build, Job, MAX_LEASE, MIN_LEASE, Order, OrderId, Policy, Terms, WorkerId};
 pub use layers::{InputRequest, Layers};
 pub use name::RunName;
 pub use reach::Auditor;

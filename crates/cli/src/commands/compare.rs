@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use tidelock_report::comparison::{Comparison, Finding, Variant, least_seeds};
 use tidelock_scenario::{Course, Scenario, Setting};
-use tidelock_sweep::{Choice, History, Policy, Proposal, Seeds, Settled, Submitter};
+use tidelock_sweep::{Choice, History, Proposal, Seeds, Settled, Submitter};
 use tidelock_untrusted::Escaped;
 
 use super::sweep::Progress;
@@ -161,11 +161,7 @@ impl Compare {
     }
 
     async fn sweep(&self, Candidate { session, proposal, .. }: &Candidate) -> Result<Settled> {
-        let policy = Policy {
-            keeps_passing: true,
-            rerun_percent: session.rerun_percent,
-            ..Policy::default()
-        };
+        let policy = session.policy();
         let session = session.open(Some(proposal), false).await?;
         let (workers, runner) = (session.workers().await?, session.runner().await?);
         let mut submitter =

@@ -8,7 +8,8 @@ use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use tidelock_hunt::Known;
 use tidelock_scenario::Course;
 use tidelock_sweep::{
-    Bottleneck, Choice, History, MAX_LEASE, Policy, Proposal, Seeds, Settled, State, Submitter,
+    Bottleneck, Choice, History, MAX_LEASE, MIN_LEASE, Policy, Proposal, Seeds, Settled, State,
+    Submitter,
 };
 use tokio::sync::watch;
 
@@ -96,7 +97,7 @@ Examples:
   tidelock sweep relay.yaml --seeds 1..2000 --store relay --fleet fleet.json";
 
 fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
-    let sensible = Duration::from_secs(1)..=MAX_LEASE;
+    let sensible = MIN_LEASE..=MAX_LEASE;
     let time = humantime::parse_duration(text).ok();
     time.filter(|time| sensible.contains(time)).ok_or("write a time from 1s to 1h")
 }
@@ -194,14 +195,9 @@ impl Sweep {
     }
 
     fn policy(&self) -> Policy {
-        let (rerun_percent, lease) = (self.session.rerun_percent, self.lease);
-        Policy {
-            keeps_passing: !self.keep_failing_only && !self.session.screen,
-            screens: self.session.screen,
-            rerun_percent,
-            lease,
-            ..Policy::default()
-        }
+        let usual = self.session.policy();
+        let keeps_passing = usual.keeps_passing && !self.keep_failing_only;
+        Policy { keeps_passing, lease: self.lease, ..usual }
     }
 
     async fn attach(&self, session: &Session<'_>) -> Result<Submitter> {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use tidelock_runner::Options;
 use tidelock_scenario::Scenario;
 use tidelock_sweep::{
-    ChildProcess, Choice, Inquiry, Placement, Proposal, Runner, Setup, Sweep, Workers, Workplace,
+    ChildProcess, Choice, Inquiry, Placement, Policy, Proposal, Runner, Setup, Sweep, Workers,
+    Workplace,
 };
 
 use super::{StoreAddress, WorkerOptions, default_cache};
@@ -91,6 +92,12 @@ impl SessionOptions {
             self.has_default_store = true;
         }
         Ok(())
+    }
+
+    /// What every command's order begins with.
+    pub fn policy(&self) -> Policy {
+        let (screens, rerun_percent) = (self.screen, self.rerun_percent);
+        Policy { keeps_passing: !screens, screens, rerun_percent, ..Policy::default() }
     }
 
     pub fn store(&self) -> &str {

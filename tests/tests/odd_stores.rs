@@ -279,3 +279,22 @@ fn a_new_file_that_is_only_named_like_those_that_guests_draw_stops_no_sweep() {
     bench.write("sweep.log", "no guest has asked for it");
     bench.tidelock("sweep s.yaml --seeds 1..6 --store store").expect(0).says("6 passed");
 }
+
+#[test]
+fn the_names_that_guests_draw_do_not_grow_a_store_with_every_seed() {
+    let bench = Bench::default();
+    let script = "import os\n\
+                  for _ in range(200): open('/scenario/upload.' + os.urandom(6).hex(), 'x')";
+    bench.write("app.py", script);
+    bench.write("s.yaml", alone("/usr/bin/python3", "/scenario/app.py"));
+    let journal_bytes_after = |seeds: u64| {
+        let sweep = format!("sweep s.yaml --seeds 1..{seeds} --jobs 2 --store store");
+        bench.tidelock(&sweep).expect(0).says(&format!("{seeds} passed"));
+        bench.path("store/ledger.journal").metadata().unwrap().len()
+    };
+    let (early, late) = (journal_bytes_after(10), journal_bytes_after(40));
+    assert!(late < 2 * early, "{early} {late}");
+    bench.tidelock("verify store").expect(0);
+    bench.write("upload.log", "no guest has asked for it");
+    journal_bytes_after(42);
+}

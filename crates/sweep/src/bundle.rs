@@ -17,6 +17,8 @@ use crate::origin::{Origin, confirmed, refuse};
 use crate::{CopiedInputs, History, InputRequest, Result, RunName, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
+/// A sweep on one machine lists so many missing names one by one, which makes a [namesake](crate::namesakes) harmless.
+const MAX_SINGLE_MISSES: usize = 1000;
 
 pub(crate) struct Bundle {
     sweep: Sweep,
@@ -201,12 +203,13 @@ impl Origin {
         .await
     }
 
-    /// Notes what `run` has `seen` here, and returns that with its new families. Only a fleet's workers need those.
+    /// Notes what `run` has `seen` here, and returns that with its new families. A fleet's workers need those.
+    /// Elsewhere they only keep the listing from growing with every seed.
     async fn take_in(&self, run: &RunName, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
-        let mut all = match sweep.store.fleet() {
-            Some(_) => self.new_families(run, seen).await?,
-            None => Listing::default(),
-        };
+        let needs_families =
+            sweep.store.fleet().is_some() || self.seen().misses().nth(MAX_SINGLE_MISSES).is_some();
+        let mut all =
+            if needs_families { self.new_families(run, seen).await? } else { Listing::default() };
         all.merge(seen)?;
         self.remember(&all.beyond(&self.seen()), sweep);
         self.saw(seen)?;

@@ -1,4 +1,4 @@
-//! Lets a fleet's sweep go on beside a *namesake*: a new file whose name is like those that its guests draw.
+//! Lets a sweep go on beside a *namesake*: a new file whose name is like those that its guests draw.
 //!
 //! The store's [family](tidelock_inputs::Family) tells workers that such a file is missing. So the submitter reads each
 //! run's own list, to see that none has missed it, and adds a layer that excepts the name. A seed that then asks

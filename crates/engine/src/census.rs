@@ -25,6 +25,9 @@ const SHARING_SHARE: u32 = 200;
 const MAX_COMMON_BYTES: u64 = CODE_BYTES + (8 << 20);
 /// A process that shares this much more than that has forked, or was forked.
 const FORKED_BYTES: u64 = 1 << 20;
+/// All guests are measured once one has over this share of a sample's memory, and would stand for more than these bytes.
+const OUTLIER_SHARE: u64 = 4;
+const MAX_SAMPLING_ERROR_BYTES: u64 = 256 << 20;
 
 pub struct Census {
     engine: (u32, Process),
@@ -100,7 +103,18 @@ impl Census {
         }
         self.read_engine();
         self.look_at_sharing(harmless_bytes);
+        if stride > 1 && self.has_outlier(stride) {
+            self.sample = usize::MAX;
+            return self.measure(harmless_bytes);
+        }
         self.total_bytes()
+    }
+
+    /// Whether one large guest weighs so much in the sample that it can't stand for `stride` guests.
+    fn has_outlier(&self, stride: u64) -> bool {
+        let sizes = self.guests.values().map(|guest| self.own_bytes(guest) + guest.table_bytes);
+        let largest = sizes.clone().max().unwrap_or(0);
+        largest > sizes.sum::<u64>() / OUTLIER_SHARE && largest * stride > MAX_SAMPLING_ERROR_BYTES
     }
 
     pub(crate) fn read_engine(&mut self) {
@@ -122,7 +136,7 @@ impl Census {
     fn look_at_sharing(&mut self, harmless_bytes: u64) {
         // The smallest guest shows what all have in common, and that is often enough.
         for most in [1, usize::MAX] {
-            if self.total_bytes() > harmless_bytes {
+            if most == 1 && self.common_bytes == 0 || self.total_bytes() > harmless_bytes {
                 let unasked =
                     self.guests.iter_mut().filter(|(_, guest)| guest.shared_bytes.is_none());
                 let mut unasked = Vec::from_iter(unasked);
@@ -267,4 +281,31 @@ pub(crate) fn thread_cpu() -> Duration {
 fn memory_that_is_touched_is_counted() {
     let block = std::hint::black_box(vec![1_u8; 64 << 20]);
     assert!(Census::of(std::process::id()).measure(0) >= block.len() as u64);
+}
+
+#[test]
+fn one_large_guest_in_the_sample_counts_once() {
+    use std::io::{Read, Write};
+    use std::process::{Child, Command, Stdio};
+
+    let script = "read go && held=$(yes | head -c 64000000) && echo && read end";
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let is_sampled = |guest: &Child| xxh3_64(&guest.id().to_le_bytes()).is_multiple_of(32);
+    let mut guests = Vec::new();
+    while guests.len() < 100 || !guests.last().is_some_and(is_sampled) {
+        guests.push(command.spawn().unwrap());
+    }
+    let large = guests.last_mut().unwrap();
+    large.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+    large.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let sampled = Census::sampled(std::process::id(), guests.len().div_ceil(16));
+    let [sampled, whole] = [sampled, Census::of(std::process::id())].map(|mut census| {
+        census.measure(0);
+        census.guests_bytes()
+    });
+    for mut guest in guests {
+        guest.wait().unwrap();
+    }
+    assert!(sampled < 2 * whole, "{sampled} {whole}");
 }

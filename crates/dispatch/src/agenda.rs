@@ -52,6 +52,8 @@ pub(super) struct Agenda {
     pub passes: Passes,
     /// The lowest failing run that gets a rerun.
     pub first_failure: Option<RunName>,
+    /// Whether a screen has disagreed with its exact run. No order gets screens then, whatever it asks.
+    distrusts_screens: bool,
 }
 
 /// What workers that went silent have left of a run.
@@ -250,7 +252,8 @@ impl Agenda {
         self.held.get(run).copied().unwrap_or(0)
     }
 
-    pub fn place(&mut self, order: Order, state: LaneState) {
+    pub fn place(&mut self, mut order: Order, state: LaneState) {
+        order.terms.policy.screens &= !self.distrusts_screens;
         if order.terms.memory_bytes > 0 && self.costs.memory_bytes.value == 0.0 {
             self.costs.add_memory(order.terms.memory_bytes);
         }
@@ -272,7 +275,8 @@ impl Agenda {
 
     /// Lost runs are from now on made again on these terms, whether or not any order stands.
     pub fn repair_on(&mut self, terms: &Terms, state: LaneState) {
-        let terms = Terms { job_runs: None, ends_with_submitter: false, ..terms.clone() };
+        let mut terms = Terms { job_runs: None, ends_with_submitter: false, ..terms.clone() };
+        terms.policy.screens &= !self.distrusts_screens;
         let lane = self.lanes.entry(REPAIRS).or_insert_with(|| Lane::new(terms.clone(), state));
         lane.terms = terms;
     }
@@ -330,7 +334,21 @@ impl Agenda {
         self.review(run, now);
     }
 
+    /// Has each order that asked for screens compared with the results anew, since its screened passes no longer count.
+    fn stop_screening(&mut self) {
+        self.distrusts_screens = true;
+        for lane in self.lanes.values_mut().filter(|lane| lane.terms.policy.screens) {
+            lane.terms.policy.screens = false;
+            if lane.state == LaneState::Open {
+                (lane.state, lane.fresh, lane.again) = Default::default();
+            }
+        }
+    }
+
     fn note_results(&mut self, history: &History) {
+        if !self.distrusts_screens && history.disagreement().is_some() {
+            self.stop_screening();
+        }
         let Some(result) = history.results().next() else { return };
         self.costs.add(result, history.stored_bytes(result));
         self.abandoned.remove(&history.name);

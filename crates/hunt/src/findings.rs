@@ -62,13 +62,21 @@ pub fn troubles(history: &History, policy: &Policy) -> Vec<(&'static str, String
     [state].into_iter().chain(given_up).flat_map(of).chain(unconfirmed).collect()
 }
 
-/// Returns a line for each failure of these runs that only a screen has had.
+/// Returns a line for each failure of these runs that only a screen has had, and one if their screened passes
+/// can't be believed.
 pub fn unconfirmed(runs: impl Iterator<Item = Arc<History>>) -> Vec<String> {
-    let mut lines = Vec::new();
+    let (mut lines, mut refutation, mut screened) = (Vec::new(), None, 0);
     for run in runs {
+        refutation = refutation.or_else(|| Some(run.disagreement()?.describe(&run.name)));
+        screened += usize::from(matches!(run.state(), State::Screened(pass) if !pass.is_exact()));
         for cause in run.unconfirmed_failures() {
             lines.push(format!("{UNCONFIRMED}: only the screen of seed {} had: {cause}", run.name));
         }
+    }
+    if let Some(refutation) = refutation.filter(|_| screened > 0) {
+        lines.push(format!(
+            "{UNCONFIRMED}: {screened} screened passes need exact runs, since {refutation}"
+        ));
     }
     lines
 }

@@ -1,5 +1,5 @@
 //! Once a screen has disagreed with its exact run, no screened pass of that store can be believed. So the
-//! submitter screens no more, and has those passes made again.
+//! submitter screens no more, and waits for those passes to be made again. A dispatcher sees to that even with no submitter.
 
 use tracing::warn;
 

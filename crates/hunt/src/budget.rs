@@ -15,6 +15,10 @@ const OVERRUN_SHARE: u32 = 20;
 const MIN_OVERRUN: Duration = Duration::from_secs(1);
 /// Until a run has ended, each is taken to cost this much. Many at once could use up the core time with no result.
 const UNKNOWN_COST: Duration = Duration::from_secs(600);
+/// A fleet's runs can't be watched, and the first few may have been cheap by chance. So it has at most this many under
+/// way for each that has ended, or one for each such share of the core time if those are more.
+const FLEET_GROWTH: u64 = 4;
+const FLEET_SHARE: Duration = Duration::from_secs(60);
 /// The processor time of all the runs is read no more often than this.
 const READING_PERIOD: Duration = Duration::from_millis(100);
 
@@ -25,11 +29,21 @@ pub struct Budget {
     runs: u64,
     spent: Duration,
     dearest: Duration,
+    /// What earlier invocations have spent beyond the core time. This one has its overrun all the same.
+    earlier_excess: Duration,
+    is_on_fleet: bool,
 }
 
 impl Budget {
     pub fn new(core_time: Duration, max_runs: u64) -> Self {
-        Self { core_time, max_runs, runs: 0, spent: Duration::ZERO, dearest: Duration::ZERO }
+        let (runs, spent, dearest, earlier_excess, is_on_fleet) = Default::default();
+        Self { core_time, max_runs, runs, spent, dearest, earlier_excess, is_on_fleet }
+    }
+
+    /// Marks the end of earlier invocations' runs.
+    pub fn begin(&mut self, is_on_fleet: bool) {
+        (self.earlier_excess, self.is_on_fleet) =
+            (self.spent.saturating_sub(self.core_time), is_on_fleet);
     }
 
     pub fn charge(&mut self, cost: Duration) {
@@ -45,7 +59,7 @@ impl Budget {
     /// Returns how much more processor time may be used before all runs are dropped.
     pub fn allowance(&self) -> Duration {
         let overrun = MIN_OVERRUN.max(self.core_time / OVERRUN_SHARE);
-        self.core_time.saturating_sub(self.spent).saturating_add(overrun)
+        self.core_time.saturating_add(overrun).saturating_sub(self.spent - self.earlier_excess)
     }
 
     /// Returns how many more runs may be chosen beside the `outstanding` ones, up to `wanted`. `left` is
@@ -57,8 +71,11 @@ impl Budget {
         mut left: impl FnMut() -> Duration,
     ) -> usize {
         let mean = self.mean_cost().unwrap_or(UNKNOWN_COST.min(self.core_time));
+        let most_on_fleet =
+            (self.runs * FLEET_GROWTH).max(self.core_time.as_secs() / FLEET_SHARE.as_secs());
         let fits_after = |&before: &usize| {
             self.runs + (before as u64) < self.max_runs
+                && (!self.is_on_fleet || (before as u64) < most_on_fleet.max(1))
                 && mean.saturating_mul(before as u32) < self.core_time.saturating_sub(self.spent)
                 && mean.as_secs_f64() * (before + 1) as f64 + self.reserve_s(before)
                     <= self.allowance().min(left()).as_secs_f64()
@@ -109,7 +126,7 @@ impl Meter {
     }
 }
 
-/// Returns once a fleet's slow jobs have used up the `allowance`.
+/// Returns once a fleet's results and slow jobs have used up the `allowance`.
 pub async fn run_out_on_fleet(
     mut slow_cpu: watch::Receiver<Duration>,
     allowance: impl Fn() -> Duration,
@@ -119,7 +136,7 @@ pub async fn run_out_on_fleet(
     let mut in_a_row = 0;
     while in_a_row < READINGS {
         slow_cpu.changed().await.expect("the submitter outlives this");
-        in_a_row = if *slow_cpu.borrow() > allowance() { in_a_row + 1 } else { 0 };
+        in_a_row = if *slow_cpu.borrow() >= allowance() { in_a_row + 1 } else { 0 };
     }
 }
 
@@ -138,6 +155,26 @@ mod tests {
             under_way.extend(costs_s.by_ref().take(more).copied());
             let Some(cost_s) = under_way.pop_front() else { return budget.spent.as_secs_f64() };
             budget.charge(Duration::from_secs_f64(cost_s));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_cheap_first_run_floods_no_fleet_and_results_alone_use_up_the_budget() {
+        let mut budget = Budget::new(Duration::from_secs(8), u64::MAX);
+        budget.begin(true);
+        budget.charge(Duration::from_millis(10));
+        assert_eq!(budget.affords(1000, 0, || Duration::MAX), 4);
+        budget.charge(Duration::from_secs(10));
+        let (slow_cpu, readings) = watch::channel(Duration::ZERO);
+        let answers = async {
+            for _ in 0..1000 {
+                slow_cpu.send_replace(Duration::ZERO);
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            () = run_out_on_fleet(readings, || budget.allowance()) => {}
+            () = answers => panic!("it never runs out"),
         }
     }
 

@@ -118,7 +118,8 @@ impl Tally {
     }
 
     /// Marks the end of earlier invocations' runs. Returns the meter for this one's.
-    pub fn begin(&mut self) -> Meter {
+    pub fn begin(&mut self, is_on_fleet: bool) -> Meter {
+        self.budget.begin(is_on_fleet);
         self.lost_in_a_row = 0;
         *self.meter.insert(Meter::start(self.budget.allowance()))
     }

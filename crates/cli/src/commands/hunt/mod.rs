@@ -274,15 +274,7 @@ impl Hunt {
     }
 
     fn policy(&self) -> Policy {
-        let (screens, lease) = (self.session.screen, Duration::from_secs(10));
-        Policy {
-            keeps_passing: !screens,
-            screens,
-            rerun_percent: self.session.rerun_percent,
-            lease,
-            notes_moments: true,
-            ..Policy::default()
-        }
+        Policy { notes_moments: true, ..self.session.policy() }
     }
 
     fn goal(&self, signatures: Option<Regex>, failures: u64, known: Known) -> Goal {
@@ -305,7 +297,7 @@ impl Hunt {
         if tally.borrow().runs() > 0 {
             advise(format_args!("resuming: {}", tally.borrow().status()));
         }
-        let meter = tally.borrow_mut().begin();
+        let meter = tally.borrow_mut().begin(sweep.store.fleet().is_some());
         let overspending =
             budget::run_out_on_fleet(submitter.slow_cpu(), || tally.borrow().allowance());
         let exploring = submitter.explore(&tally, self.session.worker.jobs());

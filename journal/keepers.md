@@ -64,8 +64,8 @@ A and B confirm a fact while C lags. Then A is away, and B is restored from an e
 | **Compare monotonic clocks** (`keeper/clocks.rs`) | Chosen. It adds a header to each answer between keepers, and no message |
 
 A restored machine's monotonic clock goes on from the snapshot, while that of a process which was paused, starved or cut off has lost nothing. Each exchange bounds the offset of two clocks, as in NTP.
-A round needs a majority whose offsets are unchanged, or else all keepers. Of two that have parted, neither is believed: the one that lost less may have gone back while the other was frozen. A date that leaps forward counts as lost time too,
-which shows two machines that went back together, once either's date is put right. A new offset is trusted when its keeper has confirmed a successful round that began after it was seen.
+A round needs a majority whose offsets are unchanged, or else all keepers. Of two that have parted, neither is believed: the one that lost less may have gone back while the other was frozen. A date that leapt forward counted as lost time too,
+until [that stopped fleets](bugs/date-step-stops-fleet.md). A new offset is trusted when its keeper has confirmed a successful round that began after it was seen.
 The price is that of three keepers, one whose whole machine was frozen waits for a dead one, as after a restart.
 
 Reading the code for this showed a second hole. B's vote can make etcd forget the block, and A then confirmed C's round, because its journal *had been* at that position. A confirmation now names the

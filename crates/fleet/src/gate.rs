@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use tidelock_ledger::Revocation;
+use tidelock_ledger::{Error, Revocation};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tracing::info;
 
-use crate::{Certificate, Role};
+use crate::{Certificate, Member, Role};
 
 /// On every server. It takes a list of revocations, which hold there once it has answered.
 pub const REVOKE: &str = "/revoke";
@@ -24,6 +26,32 @@ pub const REVOCATIONS: &str = "/revocations";
 pub const SERVER_PATIENCE: Duration = Duration::from_secs(5);
 /// The wall clock may be set meanwhile, so no wait for an expiry is longer.
 const MAX_WAIT: Duration = Duration::from_secs(60);
+
+/// Why a certificate is not admitted. It displays a message for the holder.
+#[derive(Debug, thiserror::Error)]
+pub enum Denial {
+    #[error("the certificate of {0} has been revoked; ask the fleet's operator for a new file")]
+    Revoked(Member),
+    /// This server's date may be wrong, so the client tries on until its own agrees.
+    #[error("by its clock, {0}")]
+    Expired(String),
+}
+
+impl IntoResponse for Denial {
+    fn into_response(self) -> Response {
+        let retry = matches!(self, Self::Expired(_)).then_some([(RETRY_AFTER, "1")]);
+        (StatusCode::FORBIDDEN, retry, self.to_string()).into_response()
+    }
+}
+
+impl From<Denial> for Error {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Revoked(_) => Self::Refused(denial.to_string()),
+            Denial::Expired(_) => Self::Unavailable(denial.to_string()),
+        }
+    }
+}
 
 /// Its clones share what they know.
 #[derive(Clone, Default)]
@@ -51,16 +79,13 @@ impl Gate {
         revoked.into_iter().map(|(name, serial)| Revocation { name, serial }).collect()
     }
 
-    /// Fails with a message for the certificate's holder.
-    pub fn admit(&self, certificate: &Certificate) -> Result<(), String> {
+    pub fn admit(&self, certificate: &Certificate) -> Result<(), Denial> {
         let Certificate { member, serial, .. } = certificate;
         let is_revoked = self.revoked.borrow().get(&member.name).is_some_and(|last| serial <= last);
         if is_revoked && member.role.is_client() {
-            return Err(format!(
-                "the certificate of {member} has been revoked; ask the fleet's operator for a new file"
-            ));
+            return Err(Denial::Revoked(member.clone()));
         }
-        certificate.require_unexpired()
+        certificate.require_unexpired().map_err(Denial::Expired)
     }
 
     /// Returns when `certificate` is no longer admitted.
@@ -90,7 +115,7 @@ fn a_revocation_covers_only_that_clients_earlier_certificates() {
     let gate = Gate::default();
     gate.learn([5, 3].map(|serial| Revocation { name: "ann".into(), serial }));
     let admits = |role, name: &str, serial| {
-        let member = crate::Member { role, name: name.into() };
+        let member = Member { role, name: name.into() };
         let expires = std::time::SystemTime::now() + Duration::from_hours(1);
         gate.admit(&Certificate { member, serial, expires }).is_ok()
     };

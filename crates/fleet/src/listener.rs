@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -131,7 +130,7 @@ async fn converse(mut stream: TlsStream<TcpStream>, gate: Gate, routes: Router) 
         async move {
             match admission {
                 Ok(()) => routes.oneshot(request).await,
-                Err(reason) => Ok((StatusCode::FORBIDDEN, reason).into_response()),
+                Err(denial) => Ok(denial.into_response()),
             }
         }
     });

@@ -243,10 +243,12 @@ pub async fn successful(response: Response) -> Result<Response> {
     if status.is_success() {
         return Ok(response);
     }
+    let may_pass = response.headers().contains_key(reqwest::header::RETRY_AFTER);
     let text = response.text().await.map_err(transport)?;
     let text = if text.is_empty() { status.to_string() } else { text };
     Err(match status {
         StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(text),
+        StatusCode::FORBIDDEN if may_pass => Error::Unavailable(text),
         StatusCode::GONE => Error::Missing(text),
         _ => Error::Refused(text),
     })
@@ -265,7 +267,8 @@ pub fn byte_stream(response: Response) -> ByteStream {
     stream::try_unfold(response, next).boxed()
 }
 
-/// A certificate that either end rejects is a refusal. All else that befalls a connection may pass.
+/// A certificate that either end rejects is a refusal, unless that is for its dates, since the server's clock may be wrong.
+/// All else that befalls a connection may pass.
 pub fn transport(error: reqwest::Error) -> Error {
     use rustls::AlertDescription::{
         BadCertificate, CertificateExpired, CertificateRequired, DecryptError, UnknownCA,
@@ -290,7 +293,7 @@ pub fn transport(error: reqwest::Error) -> Error {
             BadCertificate | CertificateRequired | DecryptError | UnknownCA,
         )) => refused("it rejects the credentials in the fleet's file"),
         Some(rustls::Error::AlertReceived(CertificateExpired)) => {
-            refused("by its clock, the certificate in the fleet's file has expired")
+            unavailable("by its clock, the certificate in the fleet's file has expired")
         }
         _ if error.source().is_none() => unavailable(error.without_url()),
         _ => unavailable(cause),

@@ -2,12 +2,12 @@
 //!
 //! Nothing in such a keeper says so, but its monotonic clock has lost the time since the snapshot.
 //! So each answer to another keeper carries the clock, and a majority counts only if its clocks have
-//! kept step since those keepers were last known to hold every fact. No clock needs to be right, and
-//! one that jumps can only make a round wait for more keepers. See `journal/keepers.md`.
+//! kept step since those keepers were last known to hold every fact. The time of day plays no part,
+//! since any machine's may be set at any moment. See `journal/keepers.md`.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::Id;
@@ -20,8 +20,6 @@ pub const HEADER: &str = "tidelock-clock";
 const SLACK_MS: i64 = 100;
 /// An exchange that spends longer on the network says too little of a clock.
 const MAX_DELAY_MS: i64 = 1000;
-/// A time of day that is put forward by more is taken for that of a restored machine.
-const MAX_LEAP_MS: i64 = 1000;
 
 /// Drawn by each process, whose clock starts at zero.
 pub type ClockId = u64;
@@ -32,6 +30,7 @@ pub struct Stamp {
     clock: ClockId,
     asked_ms: i64,
     answered_ms: i64,
+    /// Always zero. Keepers of 0.11.0 require it, and distrust a keeper for which it grows.
     origin_ms: i64,
     /// What it trusts of the asker's clock. An asker that has gone back may not remember their meeting.
     asker: Option<Reading>,
@@ -43,7 +42,7 @@ pub struct Reading {
     clock: ClockId,
     least_ms: i64,
     most_ms: i64,
-    /// The Unix time at which that clock was zero, by its own machine.
+    /// As [`Stamp::origin_ms`].
     origin_ms: i64,
 }
 
@@ -75,21 +74,10 @@ impl Clocks {
         self.origin.elapsed().as_millis() as i64
     }
 
-    fn origin_ms(&self) -> i64 {
-        loop {
-            let before_ms = self.now_ms();
-            let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-            // A pause between the two clocks would look like a leap.
-            if self.now_ms() - before_ms <= SLACK_MS {
-                return unix.as_millis() as i64 - before_ms;
-            }
-        }
-    }
-
     /// Returns what is known of each keeper's clock, with a new reading of this one's.
     fn keepers(&self) -> MutexGuard<'_, Vec<Known>> {
         let mut keepers = self.keepers.lock().expect("nothing panics with this lock");
-        let own = Reading { clock: self.id, least_ms: 0, most_ms: 0, origin_ms: self.origin_ms() };
+        let own = Reading { clock: self.id, least_ms: 0, most_ms: 0, origin_ms: 0 };
         keepers[self.me].latest = Some(own);
         keepers[self.me].trusted.entry(self.id).or_insert(own);
         keepers
@@ -98,18 +86,17 @@ impl Clocks {
     /// Returns the stamp for an answer to a question that came at `asked_ms`.
     pub fn stamp(&self, asker: Option<ClockId>, asked_ms: i64) -> Stamp {
         let asker = self.keepers().iter().find_map(|known| known.trusted.get(&asker?).copied());
-        let (origin_ms, answered_ms) = (self.origin_ms(), self.now_ms());
-        Stamp { clock: self.id, asked_ms, answered_ms, origin_ms, asker }
+        Stamp { clock: self.id, asked_ms, answered_ms: self.now_ms(), origin_ms: 0, asker }
     }
 
     /// Notes the answer to a question that was sent at `sent_ms`. Returns whether it came soon enough.
     pub fn note(&self, keeper: KeeperIndex, sent_ms: i64, stamp: Stamp) -> bool {
-        let Stamp { clock, asked_ms, answered_ms, origin_ms, asker } = stamp;
+        let Stamp { clock, asked_ms, answered_ms, asker, .. } = stamp;
         let (least_ms, most_ms) = (answered_ms - self.now_ms(), asked_ms - sent_ms);
         if most_ms - least_ms > MAX_DELAY_MS {
             return false;
         }
-        let reading = Reading { clock, least_ms, most_ms, origin_ms };
+        let reading = Reading { clock, least_ms, most_ms, origin_ms: 0 };
         let mirrored =
             |ours: Reading| Reading { least_ms: -ours.most_ms, most_ms: -ours.least_ms, ..reading };
         let known = &mut self.keepers()[keeper];
@@ -153,12 +140,11 @@ impl Clocks {
 }
 
 impl Known {
-    /// What the clock may have gained on this keeper's since it was trusted. `None` if its time of day has leapt.
+    /// What the clock may have gained on this keeper's since it was trusted.
     fn gain_ms(&self) -> Option<std::ops::RangeInclusive<i64>> {
         let now = self.latest?;
         let then = self.trusted.get(&now.clock)?;
-        (now.origin_ms - then.origin_ms <= MAX_LEAP_MS)
-            .then(|| now.least_ms - then.most_ms..=now.most_ms - then.least_ms + SLACK_MS)
+        Some(now.least_ms - then.most_ms..=now.most_ms - then.least_ms + SLACK_MS)
     }
 }
 
@@ -211,12 +197,12 @@ mod tests {
     }
 
     #[test]
-    fn a_process_that_was_forgotten_or_a_leap_of_the_date_shows_a_restore() {
+    fn a_process_that_was_forgotten_shows_a_restore_and_a_step_of_the_date_does_not() {
         let clocks = acquainted(3);
         let met = Reading { clock: clocks.id, least_ms: 60_000, most_ms: 60_000, origin_ms: 0 };
         clocks.note(1, clocks.now_ms(), Stamp { asker: Some(met), ..stamp(&clocks, 7, 0) });
         clocks.note(2, clocks.now_ms(), Stamp { origin_ms: 60_000, ..stamp(&clocks, 2, 0) });
-        assert!(!is_quorum(&clocks, &[0, 1]) && !is_quorum(&clocks, &[0, 2]));
+        assert!(!is_quorum(&clocks, &[0, 1]) && is_quorum(&clocks, &[0, 2]));
         clocks.note(1, clocks.now_ms(), stamp(&clocks, 8, -90_000));
         assert!(is_quorum(&clocks, &[0, 1]));
     }

@@ -108,7 +108,7 @@ async fn ledger_for(
     }
     ledger.catch_up_to_within(gate::SERVER_PATIENCE).await?;
     keeper.revocations.catch_up(&ledger.facts).await?;
-    keeper.revocations.gate.admit(client).map_err(refused)?;
+    keeper.revocations.gate.admit(client).map_err(Error::from)?;
     let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;
     let told: Vec<Position> = told.split_terminator(',').map(str::parse).collect::<Result<_>>()?;
     let knows_all = || told.iter().all(|&position| ledger.facts.knows(position));

@@ -47,7 +47,10 @@ impl Witnesses for Asker<'_> {
         self.roster.present(self.terms.policy.lease, self.now).any(|other| {
             !is_known(other)
                 && !other.has_stalled_for(patience, self.now)
-                && other.profile.refusal(self.terms, self.run_bytes).is_none()
+                && self
+                    .roster
+                    .refusal(other, self.sweep, self.terms, self.run_bytes, self.now)
+                    .is_none()
                 && !other.obstacles.contains_key(&self.sweep)
         })
     }

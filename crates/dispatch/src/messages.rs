@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
+use tidelock_ledger::Stall;
 
 use crate::backpressure::{Bottleneck, JobCost, Spent};
 use crate::job::{Build, Job, OrderId, Terms, WorkerId};
@@ -41,6 +42,9 @@ pub struct Call {
     /// Since the last call.
     pub spent: Spent,
     pub has_idle_processor: bool,
+    /// Why it can't store traces at present.
+    #[serde(default)]
+    pub stall: Option<Stall>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +60,7 @@ pub enum Wish {
     Leave,
 }
 
-/// What stays the same for as long as a worker lives.
+/// What a worker is and has. Only its memory may change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Profile {
     pub id: WorkerId,
@@ -171,6 +175,9 @@ pub struct Standing {
     /// How many of its runs the workers could have at once. A hunt chooses its runs by that.
     #[serde(default)]
     pub capacity: usize,
+    /// As [`Overview::stall`](crate::Overview::stall).
+    #[serde(default)]
+    pub stall: Option<Stall>,
 }
 
 impl Call {
@@ -232,6 +239,7 @@ fn least_bytes(run_bytes: u64) -> u64 {
 }
 
 impl Profile {
+    /// What its profile alone says. [`Roster::refusal`](crate::Roster::refusal) decides.
     pub(super) fn refusal(&self, terms: &Terms, run_bytes: u64) -> Option<Refusal> {
         let refusals = [
             (!self.allowed.admits(&terms.build), Refusal::Build),

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
+use tidelock_ledger::Stall;
 use tokio::time::Instant;
 
 use super::agenda::{LaneState, REPAIRS};
@@ -27,6 +28,9 @@ pub struct Overview {
     /// By name.
     #[serde(default)]
     pub worker_list: Vec<WorkerStatus>,
+    /// Why no run finishes, if workers have long been unable to store any.
+    #[serde(default)]
+    pub stall: Option<Stall>,
 }
 
 /// One user's part of a fleet.
@@ -126,10 +130,17 @@ impl Dispatcher {
         let (keys, orders): (Vec<_>, _) = orders.into_iter().unzip();
         let workers = self.roster.at_hand(now).chain(self.roster.draining(now));
         let mut worker_list =
-            Vec::from_iter(workers.map(|member| self.worker_status(member, &keys)));
+            Vec::from_iter(workers.map(|member| self.worker_status(member, &keys, now)));
         worker_list.sort_by(|one, other| one.name.cmp(&other.name));
         let (workers, window) = (self.roster.at_hand(now).count(), self.window.size());
-        Overview { workers, window, shares: self.user_shares(), orders, worker_list }
+        Overview {
+            workers,
+            window,
+            shares: self.user_shares(),
+            orders,
+            worker_list,
+            stall: self.roster.stall(now),
+        }
     }
 
     fn user_shares(&self) -> Vec<Share> {
@@ -211,16 +222,22 @@ impl Dispatcher {
             waiting_runs: waiting,
             runs_per_hour: has_rate.then(|| (3600.0 * leases.len() as f64 / run_s) as u64),
             seconds_left: (has_rate && kind != "hunt").then(|| left_s.ceil() as u64),
-            refusal: self.refusal_by_all(self.roster.at_hand(now), sweep, terms),
+            refusal: self.refusal_by_all(self.roster.at_hand(now), sweep, terms, now),
         })
     }
 
-    fn worker_status(&self, member: &Member, orders: &[(Hash, OrderId)]) -> WorkerStatus {
+    fn worker_status(
+        &self,
+        member: &Member,
+        orders: &[(Hash, OrderId)],
+        now: Instant,
+    ) -> WorkerStatus {
         let refusal = |(sweep, order): &(Hash, OrderId)| {
             let agenda = &self.agendas[sweep];
             let has_damage = member.obstacles.get(sweep) == Some(&Obstacle::Damage);
             let damage = has_damage.then(|| "says: an input is missing or damaged".into());
-            let reason = self.refusal_by(member, *sweep, &agenda.lanes[order].terms).or(damage)?;
+            let reason =
+                self.refusal_by(member, *sweep, &agenda.lanes[order].terms, now).or(damage)?;
             Some((agenda.name.clone(), reason))
         };
         let state = match member {

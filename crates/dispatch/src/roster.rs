@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelock_inputs::Hash;
+use tidelock_ledger::Stall;
 use tokio::time::Instant;
 
-use super::messages::{Call, JobId, Obstacle, Profile, Wish};
+use super::messages::{Call, JobId, Obstacle, Profile, Refusal, Wish};
 use super::pace::Record;
-use crate::job::WorkerId;
+use crate::job::{Terms, WorkerId};
 
 /// A worker that has no job and has been silent this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(300);
@@ -35,6 +36,8 @@ pub struct Member {
     pub rests: BTreeMap<Hash, Instant>,
     /// By sweep, what has kept it from its last job.
     pub obstacles: BTreeMap<Hash, Obstacle>,
+    /// By its last call, with the time of that call.
+    stall: Option<(Stall, Instant)>,
 }
 
 /// Workers that share their processors. Runs that share a processor spoil each other's caches: 17
@@ -51,6 +54,8 @@ pub struct Roster {
     machines: BTreeMap<String, Machine>,
     /// Nothing is known of any worker before this.
     began: Instant,
+    /// When a worker last reported a job that has stored a run.
+    last_stored: Option<Instant>,
 }
 
 impl Member {
@@ -71,7 +76,7 @@ impl Member {
 
 impl Roster {
     pub fn new(now: Instant) -> Self {
-        Self { members: BTreeMap::new(), machines: BTreeMap::new(), began: now }
+        Self { members: BTreeMap::new(), machines: BTreeMap::new(), began: now, last_stored: None }
     }
 
     /// Returns `false` for a call that a later one has passed on its way.
@@ -89,11 +94,17 @@ impl Roster {
             stalled_since: None,
             rests: BTreeMap::new(),
             obstacles: BTreeMap::new(),
+            stall: None,
         });
         if call.sequence < member.sequence {
             return false;
         }
         (member.sequence, member.heard, member.open_call) = (call.sequence, now, Some(call.wish));
+        member.profile.memory_bytes = call.worker.memory_bytes;
+        member.stall = call.stall.clone().map(|stall| (stall, now));
+        if call.ended.iter().any(|report| report.cost.is_some()) {
+            self.last_stored = Some(now);
+        }
         member.has_left = call.wish == Wish::Leave;
         member.is_draining = call.wish == Wish::Drain;
         let machine = self.machines.entry(member.profile.machine.clone()).or_default();
@@ -118,6 +129,38 @@ impl Roster {
 
     pub fn present(&self, lease: Duration, now: Instant) -> impl Iterator<Item = &Member> {
         self.members.values().filter(move |member| member.is_present(lease, now))
+    }
+
+    /// Why `member` may not run an order on these `terms`. `run_bytes` is only an estimate. So a worker that seems too
+    /// small leaves the sweep to larger ones, and tries it if there is none.
+    pub(super) fn refusal(
+        &self,
+        member: &Member,
+        sweep: Hash,
+        terms: &Terms,
+        run_bytes: u64,
+        now: Instant,
+    ) -> Option<Refusal> {
+        let is_fit = |other: &Member| {
+            other.profile.refusal(terms, run_bytes).is_none()
+                && !other.has_stalled_for(terms.policy.lease, now)
+                && !other.obstacles.contains_key(&sweep)
+        };
+        member.profile.refusal(terms, run_bytes).filter(|&refusal| {
+            refusal != Refusal::Memory || self.present(terms.policy.lease, now).any(is_fit)
+        })
+    }
+
+    /// The longest stall of a worker that has a job, if no worker has stored a run for as long.
+    pub(super) fn stall(&self, now: Instant) -> Option<Stall> {
+        let busy = self.at_hand(now).filter(|member| !member.jobs.is_empty());
+        let stalls = busy.filter_map(|member| {
+            let (Stall { age, problem }, heard) = member.stall.as_ref()?;
+            let age = age.saturating_add(now - *heard);
+            let age = self.last_stored.map_or(age, |stored| age.min(now - stored));
+            Some(Stall { age, problem: format!("on {}, {problem}", member.profile.name) })
+        });
+        stalls.max_by_key(|stall| stall.age).filter(Stall::is_long)
     }
 
     /// The workers that take jobs.

@@ -162,7 +162,7 @@ impl Dispatcher {
     ) -> bool {
         let agenda = &self.agendas[&sweep];
         let run_bytes = agenda.costs.memory_bytes.value as u64;
-        let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
+        let is_fit = |terms| self.roster.refusal(member, sweep, terms, run_bytes, now).is_none();
         agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
             && member.rests.get(&sweep).is_none_or(|&until| until <= now)
             && self.host_has_room(member, sweep)

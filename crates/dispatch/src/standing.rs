@@ -27,19 +27,27 @@ impl Dispatcher {
         Standing {
             dispatcher: Some(self.id),
             workers: present.len(),
-            refusal: self.refusal_by_all(present.iter().copied(), sweep, terms),
+            refusal: self.refusal_by_all(present.iter().copied(), sweep, terms, now),
             doubts_inputs: present.iter().any(doubts_inputs),
             is_withdrawn: self.is_withdrawn(sweep, order),
             slow_cpu: self.slow_cpu((sweep, order), now),
             bottleneck,
-            capacity: self.capacity(&present, sweep, order, terms),
+            capacity: self.capacity(&present, sweep, order, terms, now),
+            stall: self.roster.stall(now),
         }
     }
 
     /// Returns how many runs of the order the `present` workers would have at once: in the slots that it has and
     /// those that are idle, or in its user's share of all if that is more.
-    fn capacity(&self, present: &[&Member], sweep: Hash, order: OrderId, terms: &Terms) -> usize {
-        let is_fit = |member: &&Member| self.refusal_by(member, sweep, terms).is_none();
+    fn capacity(
+        &self,
+        present: &[&Member],
+        sweep: Hash,
+        order: OrderId,
+        terms: &Terms,
+        now: Instant,
+    ) -> usize {
+        let is_fit = |member: &&Member| self.refusal_by(member, sweep, terms, now).is_none();
         let fit = present.iter().copied().filter(is_fit);
         let slots = slots(fit.clone());
         let is_others = |job: &&u64| self.leases[job].assignment.order != order;
@@ -53,11 +61,17 @@ impl Dispatcher {
     }
 
     /// Returns why the worker may not run an order on these `terms`. It completes "a worker …".
-    pub(super) fn refusal_by(&self, member: &Member, sweep: Hash, terms: &Terms) -> Option<String> {
+    pub(super) fn refusal_by(
+        &self,
+        member: &Member,
+        sweep: Hash,
+        terms: &Terms,
+        now: Instant,
+    ) -> Option<String> {
         let measured =
             self.agendas.get(&sweep).map(|agenda| agenda.costs.memory_bytes.value as u64);
         let run_bytes = measured.filter(|&bytes| bytes > 0).unwrap_or(terms.memory_bytes);
-        if let Some(refusal) = member.profile.refusal(terms, run_bytes) {
+        if let Some(refusal) = self.roster.refusal(member, sweep, terms, run_bytes, now) {
             return Some(refusal.explain(terms, run_bytes));
         }
         match member.obstacles.get(&sweep)? {
@@ -72,8 +86,9 @@ impl Dispatcher {
         workers: impl Iterator<Item = &'a Member>,
         sweep: Hash,
         terms: &Terms,
+        now: Instant,
     ) -> Option<String> {
-        let reasons = workers.map(|member| self.refusal_by(member, sweep, terms));
+        let reasons = workers.map(|member| self.refusal_by(member, sweep, terms, now));
         let reasons =
             reasons.collect::<Option<BTreeSet<_>>>().filter(|reasons| !reasons.is_empty())?;
         Some(

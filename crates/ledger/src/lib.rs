@@ -28,6 +28,7 @@ mod reading;
 mod retention;
 mod run;
 mod shelves;
+mod stall;
 mod subject;
 #[cfg(test)]
 mod tests;
@@ -51,6 +52,7 @@ pub use reading::{Reading, read_stored};
 pub use retention::{Retention, Retentions, Succession};
 pub use run::{Attempt, AttemptId, Event, Moment, Outcome, Ran, RunId, Tested};
 pub use shelves::Shelves;
+pub use stall::{Stall, StallWatch};
 pub use subject::Subject;
 pub use tidelock_inputs::Hash;
 pub use values::MAX_TIME_NS;

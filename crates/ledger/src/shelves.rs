@@ -5,7 +5,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures_util::TryStreamExt;
 
-use crate::{BlobCopy, ByteStream, Content, DeletionOrder, Hash, Result, checked};
+use crate::{BlobCopy, ByteStream, Content, DeletionOrder, Hash, Result, Stall, checked};
 
 /// Shelves know nothing of runs, and write no facts: whoever calls them commits what they return.
 #[async_trait]
@@ -13,6 +13,16 @@ pub trait Shelves: Send + Sync {
     /// Returns the new copies once all are synced: as many as make a run finished here, and one more, if
     /// there is room for it, for a blob that `is_precious`.
     async fn store(&self, blob: Content, is_precious: bool) -> Result<Vec<BlobCopy>>;
+
+    /// Why [`store`](Self::store) has to try again at present.
+    fn stall(&self) -> Option<Stall> {
+        None
+    }
+
+    /// Writes a few bytes, and deletes them. Only a bucket needs that, since a shelf tries its own disk.
+    async fn try_writing(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// The bytes of that very copy, or of a range of it, unchecked. [`Missing`](crate::Error::Missing)
     /// means that the shelf has said so, and [`Damaged`](crate::Error::Damaged) that the copy's size is wrong.

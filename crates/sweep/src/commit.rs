@@ -161,7 +161,8 @@ impl<'a> PendingCommit<'a> {
         view: Hash,
     ) -> RunResult {
         let failures = manifest.verdict.signatures();
-        let cost = finished.cpu + self.runner.workplace.take_overhead();
+        let overhead = self.runner.workplace.billing.collect(&self.runner.admission.account);
+        let cost = finished.cpu + overhead;
         histogram!("tidelock_run_seconds").record(finished.took);
         RunResult {
             wants_rerun: !finished.is_rerun

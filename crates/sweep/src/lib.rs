@@ -14,6 +14,7 @@
 //! `docs/sweeps.md` is the user's guide.
 
 mod admission;
+mod billing;
 mod blame;
 mod bundle;
 mod choice;
@@ -58,8 +59,9 @@ pub use tidelock_engine::machine::cpu_of_family;
 pub use tidelock_runner::PackMode;
 pub use tidelock_store::{
     Audit, Auditor, Build, Collected, CopiedInputs, Definition, Error, ExpiredRun, History,
-    InputRequest, Job, Layers, MAX_LEASE, Order, OrderId, Policy, Result, RunName, RunResult,
-    Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build, receipts_folder,
+    InputRequest, Job, Layers, MAX_LEASE, MIN_LEASE, Order, OrderId, Policy, Result, RunName,
+    RunResult, Seeds, State, Store, Survey, Sweep, Terms, Watch, WorkerId, fetch_build,
+    receipts_folder,
 };
 #[cfg(feature = "fleet")]
 pub use tidelock_store::{bucket_as_shelf, is_letter_of_name};

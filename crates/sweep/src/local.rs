@@ -20,6 +20,8 @@ pub(crate) struct Local {
 impl Local {
     /// Works until it is dropped, which ends its runs, or until it can't go on.
     pub async fn serve(self: Arc<Self>) -> Error {
+        // All that this process does is for the one sweep, even between its jobs.
+        let _billed = self.runner.begin_work();
         let workplace = self.runner.workplace.clone();
         // The command has refused checkers that it may not run, and one run is always tried.
         let profile =

@@ -21,6 +21,7 @@ use tracing::info;
 use crate::admission::{Admission, Allotment, JobSlot};
 use crate::attempt::{Event, FailedAttempt, new_attempt};
 use crate::backpressure::{Activity, JobCost};
+use crate::billing::Work;
 use crate::blame::MAX_TRIES;
 use crate::blame::{Made, Making};
 use crate::bundle::Bundle;
@@ -138,8 +139,14 @@ impl Runner {
         (self.has_peers && failures > 0).then(|| Duration::from_millis(50 << failures.min(8)))
     }
 
+    /// Has the sweep pay for this process's own processor time, until the result is dropped.
+    pub(crate) fn begin_work(&self) -> Work<'_> {
+        self.workplace.billing.begin(&self.admission.account)
+    }
+
     /// Does as `job` says. Whatever its runs still lack afterwards, the dispatcher sees in the store.
     pub(crate) async fn attempt(&self, job: &Job, slot: JobSlot, done: &mut Done) -> Result<()> {
+        let _billed = self.begin_work();
         let event = match &job.purpose {
             Purpose::Run | Purpose::Rerun => return self.run_and_store(job, slot, done).await,
             Purpose::SetAside(reason) => Event::SetAside(reason.clone()),

@@ -15,6 +15,7 @@ use futures_util::future::{BoxFuture, join_all};
 use futures_util::{FutureExt, Stream, StreamExt};
 use metrics::gauge;
 use tidelock_engine::machine::has_idle_processor;
+use tidelock_ledger::Stall;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -28,6 +29,8 @@ use crate::{Activity, Error, Result, Runner, Workplace};
 const LEAVING_TIME: Duration = Duration::from_secs(5);
 /// How long a worker leaves a sweep to others when other programs hold the process ids that it needs.
 const CROWDED_REST: Duration = Duration::from_secs(8);
+/// A worker looks no more often than this whether its machine has more room.
+const MEASURING_PERIOD: Duration = Duration::from_secs(1);
 
 /// A worker's way to its dispatcher.
 #[async_trait]
@@ -43,6 +46,11 @@ pub trait Executor: Send + Sync + 'static {
 
     /// Records that this worker is alive, though a job that was a trial has ended.
     async fn acquit(&self, assignment: &Assignment);
+
+    /// Why its jobs' traces can't be stored at present.
+    fn stall(&self) -> Option<Stall> {
+        None
+    }
 }
 
 /// When a worker leaves.
@@ -69,6 +77,7 @@ pub struct Worker {
     is_draining: bool,
     /// When it last had a job that it could do.
     last_useful: Instant,
+    room_measured: Instant,
 }
 
 struct Held {
@@ -100,6 +109,7 @@ impl Worker {
             ended,
             is_draining: false,
             last_useful: Instant::now(),
+            room_measured: Instant::now(),
         }
     }
 
@@ -147,6 +157,11 @@ impl Worker {
             if !self.is_draining {
                 self.slot = self.slot.take().or_else(|| room.reserve().now_or_never());
             }
+            if self.room_measured.elapsed() >= MEASURING_PERIOD {
+                room.measure_again();
+                self.profile.memory_bytes = self.profile.memory_bytes.map(|_| room.memory_bytes());
+                self.room_measured = Instant::now();
+            }
             let free_bytes = room.free_bytes();
             let wish = self.slot.as_ref().map(|_| Wish::Job { free_bytes });
             let wish = wish.or(self.is_draining.then_some(Wish::Drain));
@@ -189,6 +204,7 @@ impl Worker {
             ended: self.ended.clone(),
             spent: self.workplace.backpressure.take_spent(),
             has_idle_processor: has_idle_processor(),
+            stall: self.executor.stall(),
         };
         let line = self.line.clone();
         Box::pin(async move { line.call(call).await })

@@ -1,8 +1,6 @@
 //! What the runs of one process share, whichever sweeps they belong to.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use rustix::thread::sched_getaffinity;
 use tidelock_runner::{PackMode, own_cpu};
@@ -10,6 +8,7 @@ use tokio::sync::Semaphore;
 
 use crate::admission::{Admission, JobSlot, Parallelism, Room};
 use crate::backpressure::{Activity, Backpressure};
+use crate::billing::Billing;
 use crate::dispatch::{Allowed, Profile};
 use crate::job::WorkerId;
 
@@ -17,8 +16,7 @@ pub struct Workplace {
     pub id: WorkerId,
     /// The machine's name and the process's id.
     pub name: String,
-    /// How much of this process's own processor time is in some run's cost, or was used before this was made.
-    billed_cpu_us: AtomicU64,
+    pub(crate) billing: Billing,
     pub(crate) room: Arc<Room>,
     /// Bounds the jobs that are being stored at once. A job that waits for this keeps its slot, so
     /// a slow store can't make finished runs fill the disk.
@@ -39,11 +37,10 @@ impl Workplace {
     pub fn of_worker(id: WorkerId, name: String, parallelism: impl Into<Parallelism>) -> Arc<Self> {
         let room = Room::on_this_machine(parallelism.into());
         let uploads = Semaphore::new(room.parallelism.jobs);
-        let billed_cpu_us = AtomicU64::new(own_cpu().as_micros() as u64);
         Arc::new(Self {
             id,
             name,
-            billed_cpu_us,
+            billing: Billing::new(own_cpu),
             room,
             uploads,
             backpressure: Backpressure::default(),
@@ -58,14 +55,6 @@ impl Workplace {
     /// Those of each run, if the user has said.
     pub fn workers(&self) -> Option<usize> {
         self.room.parallelism.workers
-    }
-
-    /// Returns the processor time since the last call that is no run's own: that of watching and storing
-    /// runs, and of those that left no record.
-    pub(crate) fn take_overhead(&self) -> Duration {
-        let own_us = own_cpu().as_micros() as u64;
-        let more_us = own_us.saturating_sub(self.billed_cpu_us.fetch_max(own_us, Relaxed));
-        Duration::from_micros(more_us + self.room.unbilled_cpu_us.swap(0, Relaxed))
     }
 
     pub async fn reserve(&self) -> JobSlot {

@@ -42,7 +42,9 @@ fn a_bucket_gets_each_blob_once_and_what_it_loses_is_run_again() {
     client(&fleet, "sweep scenario/s.yaml --seeds 1..10 --rerun-percent 0 --store test").expect(0);
     fleet.kill(Node::Worker(0));
     audit(&fleet).expect(0);
-    let (objects, whole) = (fleet.bench.files("objects"), report(&fleet));
+    let (mut objects, whole) = (fleet.bench.files("objects"), report(&fleet));
+    // This server deletes nothing, so the status's trial stays.
+    objects.retain(|object| !object.ends_with("write-trial"));
     assert!(whole["blobs"] == objects.len() && whole["copies"] == objects.len(), "{whole}");
 
     rot(&objects[0]);
@@ -184,4 +186,27 @@ fn the_status_misses_no_loss_among_many_objects_even_if_it_may_not_list_them() {
         eventually("an audit passes", || audit(fleet).code == Some(0));
     }
     assert!(bucket.state().served.iter().any(|(method, _)| method == "LIST"));
+}
+
+#[test]
+fn a_fleet_is_not_whole_while_its_bucket_takes_no_writes() {
+    let mut audited = Audited::new();
+    let refuse_writes_below = |bucket: &Bucket, prefix: &'static str| {
+        bucket.state().hook = Box::new(move |request| {
+            (request.method == "PUT" && request.key.starts_with(prefix)).then_some((507, "Full"))
+        });
+    };
+    refuse_writes_below(&audited.bucket, "");
+    audited.fleet.status().expect(1).says("it takes no writes");
+
+    // The keeper's trial now succeeds, so only the workers know.
+    refuse_writes_below(&audited.bucket, "fleet/blobs");
+    audited.start(Node::Worker(0));
+    audited
+        .run("sweep scenario/s.yaml --seeds 3 --rerun-percent 0 --store test --detach")
+        .expect(0);
+    eventually("the status says why", || audited.fleet.status().stdout.contains("no run finishes"));
+    audited.fleet.status().expect(1).says("Full");
+    audited.bucket.state().hook = Box::new(|_| None);
+    audited.fleet.wait_until_whole();
 }

@@ -3,9 +3,9 @@
 use std::fs;
 
 use tidelock_tests::eventually;
-use tidelock_tests::sweeps::hooked_bench;
+use tidelock_tests::sweeps::{by_seed, hooked_bench};
 
-use crate::rig::{HOLD, Rig, end, hear, worker_command};
+use crate::rig::{HOLD, Rig, end, hear, log, worker_command};
 
 /// It fails for one random number. It then reads a file that no pass does, for which a worker must wait.
 const SCRIPT: &str = "drawn=$(od -An -N4 -tx4 /dev/urandom); echo $drawn; read bad < /scenario/bad
@@ -124,4 +124,44 @@ fn a_hunt_from_a_small_machine_has_every_idle_worker_busy_before_a_second_run_en
     // Racers of the held jobs could fill the slots too, but with the same seeds.
     let begun = || fs::read_dir(rig.fleet.bench.path(".tidelock-begun")).unwrap().count();
     eventually("every slot has a seed of its own", || begun() == 12);
+}
+
+/// Unless it draws the number in `first`, it computes for seconds, and then reads a file for which a worker must wait.
+const DEAR_WAIT: &str = "import os
+drawn, first = os.urandom(4).hex(), open('/scenario/first').read().strip()
+print(drawn)
+if first not in ('', drawn):
+    for _ in range(40):
+        print(sum(range(10 ** 7)), flush=True)
+    open('/scenario/late')";
+
+#[test]
+fn a_hunt_is_not_charged_for_a_run_of_another_sweep_that_left_no_result() {
+    let bench = hooked_bench("/bin/echo", "hello");
+    bench.write("dear.yaml", tidelock_tests::alone("/usr/bin/python3", "/scenario/app.py"));
+    for (name, text) in [("app.py", DEAR_WAIT), ("first", "\n"), ("late", "")] {
+        bench.write(name, text);
+    }
+    bench.tidelock("run dear.yaml --seed 1 --out probe").expect(0);
+    bench.write("first", bench.output("probe", "host", "stdout"));
+    let rig = Rig::with(bench);
+    let _worker = rig.worker("one", "");
+    let dear = "sweep dear.yaml --store dear --seeds 1..2 --rerun-percent 0 --detach";
+    end(rig.submit("dear", dear)).expect(0);
+    eventually("its seed waits", || rig.fleet.as_reader("results dear").stdout.contains("waiting"));
+    end(rig.submit("hunt", "hunt s.yaml --store hunt --runs 2 --rerun-percent 0")).expect(0);
+    let second = &by_seed(&rig.fleet.as_reader("results hunt --json"))[&2];
+    assert!(second["cpu_s"].as_f64().unwrap() < 1.5, "{second}");
+}
+
+#[test]
+fn a_comparison_takes_no_run_from_a_worker_that_is_well() {
+    let bench = hooked_bench("/bin/echo", "'word {rounds}'");
+    let measures = "parameters: { rounds: 1 }\nmeasures: { word: { value: 'word (\\d+)' } }\n";
+    bench.write("s.yaml", measures.to_owned() + &fs::read_to_string(bench.path("s.yaml")).unwrap());
+    let rig = Rig::with(bench);
+    let workers = ["one", "two", "three"].map(|name| rig.worker(name, "sleep 1"));
+    let compare = "compare s.yaml --set rounds=1,2 --seeds 1..6 --store store --end-with-submitter";
+    end(rig.submit("compare", compare)).expect(0);
+    assert!(workers.iter().all(|worker| !log(worker).contains("taking over")));
 }

@@ -3,6 +3,7 @@
 mod blame;
 mod certificates;
 mod drawn_names;
+mod health;
 mod hunts;
 mod leaving;
 mod neighbours;
@@ -72,6 +73,32 @@ fn a_screen_that_disagrees_on_a_worker_has_all_screened_passes_made_again() {
     let _workers = ["one", "two"].map(|name| rig.worker(name, ""));
     end(rig.submit("sweep", "sweep s.yaml --store store --seeds 2..25 --screen --rerun-percent 50")).expect(1);
     assert_eq!(failed(rig.fleet.as_reader("results store --json")), exact);
+}
+
+#[test]
+fn a_screen_that_disagrees_needs_no_submitter_to_end_the_screening() {
+    if !fs::read_to_string("/proc/cpuinfo").unwrap().contains(" cpuid_fault") {
+        return eprintln!("this processor runs no code in place");
+    }
+    let bench = Bench::with_program("compiler");
+    bench.write("s.yaml", tidelock_tests::alone("./compiler", "may-fail-exactly"));
+    bench.tidelock("sweep s.yaml --seeds 2..25 --store .tidelock-exact").expect(1);
+    let failed = |results| {
+        let lines = by_seed(&results).into_values().filter(|line| line["outcome"] == "failed");
+        Vec::from_iter(lines.map(|line| line["digest"].clone()))
+    };
+    let exact = failed(bench.tidelock("results .tidelock-exact --json"));
+    let rig = Rig::with(bench);
+    let _worker = rig.worker("one", "");
+    let sweep = "sweep s.yaml --store store --screen --detach --seeds";
+    end(rig.submit("sweep", &format!("{sweep} 2..25 --rerun-percent 0"))).expect(0);
+    eventually("all are screened", || {
+        rig.fleet.as_reader("results store").stderr.contains("24 screened")
+    });
+    end(rig.submit("sweep", &format!("{sweep} 26..40 --rerun-percent 100"))).expect(0);
+    eventually("the screened seeds that fail are found", || {
+        failed(rig.fleet.as_reader("results store --json")).starts_with(&exact)
+    });
 }
 
 #[test]

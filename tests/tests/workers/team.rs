@@ -144,15 +144,24 @@ fn a_sweep_whose_checkers_no_worker_may_run_says_so() {
     eventually("every result", || rig.finished() == 3);
 }
 
-#[test]
-fn a_worker_takes_only_what_fits_its_memory() {
+fn set_memory(rig: &Rig, mib: u64) {
+    let text = format!("MemTotal: {0:9} kB\nMemAvailable: {0:9} kB\nSwapFree: 0 kB\n", mib << 10);
+    // A reader must never find it empty.
+    let file = fs::File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(rig.fleet.bench.path("meminfo"));
+    std::io::Write::write_all(&mut file.unwrap(), text.as_bytes()).unwrap();
+}
+
+/// Returns a fleet whose runs take 1,200 MiB, and its worker, which has 300.
+fn with_a_small_worker() -> (Rig, Client) {
     // It computes for long enough to be measured.
     let script =
         "-c 'import time; block = b\"x\" * (1200 << 20); [sum(range(10 ** 7)) for _ in range(9)]'";
     let rig = Rig::with(hooked_bench("/usr/bin/python3", script));
-    rig.fleet
-        .bench
-        .write("meminfo", "MemTotal: 307200 kB\nMemAvailable: 307200 kB\nSwapFree: 0 kB\n");
+    set_memory(&rig, 300);
     let inside = format!(
         "mount --bind meminfo /proc/meminfo && exec {} --allow-checkers",
         worker_command("small")
@@ -160,10 +169,53 @@ fn a_worker_takes_only_what_fits_its_memory() {
     let small =
         rig.spawn_as("small", &format!("unshare --map-root-user --mount sh -c '{inside}'"), "");
     hear(&small, "waiting for a sweep");
-    end(rig.sweep("1..4")).expect(4).says("MiB of memory");
+    (rig, small)
+}
 
-    let sound = rig.worker("sound", "");
-    hear(&sound, "started");
-    end(rig.sweep("1..4")).expect(0).says("4 passed");
+#[test]
+fn a_worker_leaves_large_runs_to_others_until_it_has_the_memory() {
+    let (rig, small) = with_a_small_worker();
+    rig.fleet.bench.write("gate", "");
+    let _sound = rig.worker("sound", HOLD);
+    eventually("both have called", || rig.fleet.status().stdout.contains("2 workers"));
+    let sweep =
+        rig.submit("sweep", "sweep s.yaml --lease 1h --rerun-percent 0 --store store --seeds 1..4");
+    eventually("the sound one has a job", || rig.fleet.bench.path("held").exists());
+    rig.fleet.status().says("MiB of memory");
     assert!(!log(&small).contains("started"));
+
+    set_memory(&rig, 4096);
+    hear(&small, "started");
+    fs::remove_file(rig.fleet.bench.path("gate")).unwrap();
+    end(sweep).expect(0).says("4 passed");
+}
+
+#[test]
+fn a_worker_that_seems_too_small_tries_a_sweep_that_no_other_takes() {
+    let (rig, small) = with_a_small_worker();
+    end(rig.sweep("1..2 --detach")).expect(0);
+    hear(&small, "started");
+}
+
+#[test]
+fn a_worker_removes_no_runs_of_another_machine_that_shares_its_cache() {
+    let rig = Rig::start();
+    let bench = &rig.fleet.bench;
+    bench.write("gate", "");
+    bench.write("boot", "00000000-0000-0000-0000-000000000000\n");
+    let inside = format!(
+        "mount --bind boot /proc/sys/kernel/random/boot_id && exec {} --allow-checkers",
+        worker_command("shared")
+    );
+    let far =
+        rig.spawn_as("far", &format!("unshare --map-root-user --mount sh -c '{inside}'"), HOLD);
+    end(rig.sweep("1..2 --detach")).expect(0);
+    eventually("it has a run", || bench.path("held").exists());
+    // That ends its lock, which on NFS no other machine would see anyway.
+    drop(far);
+    let scratch = fs::read_dir(bench.path(".tidelock-shared/.tidelock-scratch")).unwrap();
+    let theirs = scratch.flatten().next().unwrap().path();
+    let _near = rig.spawn_as("near", &(worker_command("shared") + " --allow-checkers"), "");
+    end(rig.sweep("1..2")).expect(0);
+    assert!(theirs.exists());
 }

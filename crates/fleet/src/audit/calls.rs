@@ -77,7 +77,8 @@ pub async fn report(keepers: &Client) -> Result<Report> {
 pub async fn checked_report(keepers: &Client) -> Result<Report> {
     let demand = Some(Id::random());
     loop {
-        let report: Report = keepers.call(REPORT, &demand, CALL_PATIENCE).await?;
+        let mut report: Report = keepers.call(REPORT, &demand, CALL_PATIENCE).await?;
+        report.judge_for(keepers.certificate());
         if report.is_whole() || !report.shows_no_flaw() {
             return Ok(report);
         }
@@ -190,7 +191,9 @@ async fn on_report(
         audit.has_work.notify_one();
     }
     let looked = timeout(REPORT_WAIT, until_looked_at(&audit, asked_at, checked_since));
-    let (bucket_problem, _) = tokio::join!(bucket_problem(&audit), looked);
+    let (of_reads, of_writes, _) =
+        tokio::join!(bucket_problem(&audit), bucket_write_problem(&audit), looked);
+    let bucket_problem = of_reads.or(of_writes);
     let (mut inventory, now) = (audit.inventory(), Instant::now());
     inventory.heed_shelves(now);
     let report = Report { bucket_problem, ..Report::new(&inventory, asked_at, checked_since, now) };
@@ -239,6 +242,16 @@ async fn bucket_problem(audit: &Audit) -> Option<String> {
         Ok(Err(error)) => Some(error.to_string()),
         Err(_) => Some("it doesn't answer".into()),
     }
+}
+
+/// Has the fleet's bucket, if it has one, take a write.
+async fn bucket_write_problem(audit: &Audit) -> Option<String> {
+    let bucket = audit.bucket.as_ref()?;
+    let problem = match timeout(PROBE_PATIENCE, bucket.try_writing()).await {
+        Ok(tried) => tried.err()?.to_string(),
+        Err(_) => bucket.stall().map_or("it doesn't answer".into(), |stall| stall.problem),
+    };
+    Some(format!("it takes no writes: {problem}"))
 }
 
 async fn on_read_everything(

@@ -1,6 +1,7 @@
 //! What the audit has to say of the shelves and their copies, for `tidelock fleet status`.
 
 use std::collections::BTreeSet;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Standing};
@@ -9,7 +10,7 @@ use tokio::time::Instant;
 use super::inventory::{BlobKey, Inventory, Verdict};
 use super::shelves::{Contact, Shelf};
 use super::steps::{Case, Seen};
-use crate::Address;
+use crate::{Address, Certificate};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -53,7 +54,7 @@ pub struct ShelfReport {
     pub name: String,
     pub address: Address,
     pub condition: Condition,
-    /// Why it doesn't answer.
+    /// Why it doesn't answer, or serves no client.
     pub problem: Option<String>,
     /// Why its disk takes no writes.
     #[serde(default)]
@@ -67,6 +68,9 @@ pub struct ShelfReport {
     /// Those that the fleet has given up, and that the shelf fails to delete.
     #[serde(default)]
     pub undeletable_copies: u64,
+    /// That of its machine.
+    #[serde(default)]
+    pub date: Option<SystemTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +78,7 @@ pub struct ShelfReport {
 pub enum Condition {
     Serving,
     Full,
+    /// To the keepers, or to clients.
     Silent,
     /// It is retired, and may still have copies.
     Emptying,
@@ -290,6 +295,18 @@ impl Report {
         }
     }
 
+    /// Marks the shelves that answer the keepers, and by their own dates would refuse the client with that `certificate`.
+    pub(super) fn judge_for(&mut self, certificate: &Certificate) {
+        for shelf in self.shelves.iter_mut().filter(|shelf| shelf.condition == Condition::Serving) {
+            if shelf.date.is_some_and(|date| date >= certificate.expires) {
+                let end = humantime::format_rfc3339_seconds(certificate.expires);
+                let problem =
+                    format!("it refuses this plan, since its machine's date is past {end}");
+                (shelf.condition, shelf.problem) = (Condition::Silent, Some(problem));
+            }
+        }
+    }
+
     /// Whether every shelf serves or is done with, and every run has all its copies.
     pub fn is_whole(&self) -> bool {
         self.shows_no_flaw() && self.unchecked_sweeps == 0
@@ -353,6 +370,10 @@ impl ShelfReport {
     fn new(inventory: &Inventory, Shelf { server, contact, .. }: &Shelf) -> Self {
         let (condition, problem, state) = match contact {
             Contact::Silent { problem, .. } => (Condition::Silent, Some(problem.clone()), None),
+            Contact::Answers { state, .. } if state.lacks_revocations => {
+                let problem = "it can't reach the keepers, so it refuses workers and users";
+                (Condition::Silent, Some(problem.into()), Some(state))
+            }
             Contact::Answers { state, .. } => {
                 let condition = if state.has_room { Condition::Serving } else { Condition::Full };
                 (condition, None, Some(state))
@@ -370,6 +391,7 @@ impl ShelfReport {
             bytes: 0,
             unaudited_copies: 0,
             undeletable_copies: 0,
+            date: state.and_then(|state| state.date),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures_util::Stream;
 use tidelock_dispatch::{Allowed, Assignment, Obstacle, Profile, Report};
-use tidelock_ledger::{Hash, Ledger, Shelves};
+use tidelock_ledger::{Hash, Ledger, Shelves, Stall};
 use tidelock_sweep::{
     ChildProcess, Error, Executor, JobSlot, PackMode, Result, Runner, Setup, Stay, Store, Sweep,
     Worker, Workplace,
@@ -209,6 +209,10 @@ impl Executor for Generalist {
         if let Err(error) = self.ledger().commit(facts).await {
             warn!(%error, "can't record that this worker has outlived the seed");
         }
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        self.shelves.stall()
     }
 }
 

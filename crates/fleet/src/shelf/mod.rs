@@ -13,7 +13,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Error, Topic, blocking};
@@ -41,7 +41,7 @@ pub struct Options {
 }
 
 /// What a shelf serves at `/state`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub name: String,
     /// Drawn at each start, since the disk may then be another. It also changes when somebody tampers with a copy.
@@ -54,6 +54,12 @@ pub(crate) struct State {
     /// Whether somebody could tamper with a copy unnoticed.
     #[serde(default)]
     pub is_unwatched: bool,
+    /// Whether it turns all clients away, since it hasn't lately heard the revocations.
+    #[serde(default)]
+    pub lacks_revocations: bool,
+    /// That of its machine, by which it judges clients' certificates.
+    #[serde(default)]
+    pub date: Option<SystemTime>,
 }
 
 pub struct Shelf {
@@ -73,6 +79,7 @@ struct Shared {
     copies: Arc<Copies>,
     disk: Disk,
     loans: mending::Loans,
+    revocations: Revocations,
     /// To the other shelves.
     wire: Wire,
     keep_free_bytes: u64,
@@ -91,6 +98,7 @@ impl Shelf {
             disk: Disk::new(&folder.path, folder.written_folders()),
             copies: Copies::new(folder),
             loans: Default::default(),
+            revocations: Revocations::default(),
             wire: Wire::new(&plan.credentials)?,
             keep_free_bytes: options.keep_free_bytes,
         });
@@ -113,7 +121,7 @@ impl Shelf {
                 }
             }
         };
-        let revocations = Revocations::default();
+        let revocations = &shared.revocations;
         let routes = revocations.guard(routes::all(shared.clone()));
         tokio::select! {
             never = listener::serve(listener, tls, revocations.gate.clone(), routes, None) => match never {},
@@ -158,6 +166,16 @@ impl Shared {
         let (name, start) =
             (self.name.clone(), format!("{}-{}", self.start, self.copies.tampering.count()));
         let is_unwatched = self.copies.tampering.is_blind();
-        State { name, start, free_bytes, has_room, disk_problem, is_unwatched }
+        let (lacks_revocations, date) = (!self.revocations.are_known(), Some(SystemTime::now()));
+        State {
+            name,
+            start,
+            free_bytes,
+            has_room,
+            disk_problem,
+            is_unwatched,
+            lacks_revocations,
+            date,
+        }
     }
 }

@@ -45,9 +45,18 @@ impl Revocations {
         }
     }
 
+    /// Whether it knows enough to serve clients.
+    pub fn are_known(&self) -> bool {
+        is_recent(&self.known_at.borrow())
+    }
+
     pub fn guard(&self, routes: Router) -> Router {
         routes.layer(middleware::map_request_with_state(self.clone(), admit))
     }
+}
+
+fn is_recent(known_at: &Option<Instant>) -> bool {
+    known_at.is_some_and(|time| time.elapsed() < MAX_AGE)
 }
 
 async fn ask(keepers: &Client) -> Result<Vec<Revocation>> {
@@ -65,7 +74,6 @@ async fn admit(
 ) -> std::result::Result<Request, StatusCode> {
     if caller.member.role.is_client() {
         let mut known_at = revocations.known_at.subscribe();
-        let is_recent = |time: &Option<Instant>| time.is_some_and(|time| time.elapsed() < MAX_AGE);
         if timeout(CLIENT_PATIENCE, known_at.wait_for(is_recent)).await.is_err() {
             return Err(StatusCode::SERVICE_UNAVAILABLE);
         }

@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{
     BlobCopy, Body, ByteStream, Content, DeletionOrder, Error, Fact, Ledger, OnDamage, Result,
-    Shelves, Topic,
+    Shelves, Stall, StallWatch, Topic,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -50,6 +50,7 @@ pub struct ShelfClient {
     keepers: Client,
     role: Role,
     known: Mutex<Known>,
+    writes: StallWatch,
     /// When the keepers were last asked for the list. Held while they are.
     asked_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -79,7 +80,14 @@ impl ShelfClient {
         let (joined, failed_at, silent) = Default::default();
         let known = Known { list, joined, failed_at, silent }.into();
         let (wire, role) = (Wire::new(&plan.credentials)?, plan.member.role);
-        Ok(Self { wire, keepers, role, known, asked_at: None.into() })
+        Ok(Self {
+            wire,
+            keepers,
+            role,
+            known,
+            writes: StallWatch::default(),
+            asked_at: None.into(),
+        })
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -166,16 +174,21 @@ impl Shelves for ShelfClient {
             self.known().failed_at.extend(failures);
             stored.extend(placed.copies.into_iter().map(|(shelf, copy)| (shelf.clone(), copy)));
             if stored.len() >= COPIES {
+                self.writes.succeeded();
                 return Ok(stored.into_iter().map(|(_, copy)| copy).collect());
             }
+            let causes: String = placed.errors.iter().map(|error| format!("; {error}")).collect();
+            let problem = format!("fewer than {COPIES} machines' shelves take a run{causes}");
+            self.writes.failed(problem.clone());
             if Instant::now() > give_up {
-                let causes: String =
-                    placed.errors.iter().map(|error| format!("; {error}")).collect();
-                let problem = format!("fewer than {COPIES} machines' shelves take a run{causes}");
                 return Err(Error::Unavailable(problem));
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        self.writes.stall()
     }
 
     async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream> {

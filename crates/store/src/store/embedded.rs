@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidelock_ledger::{BlobCopy, ByteStream, Content, Cursor, DeletionOrder, Error, Fact, Hash};
-use tidelock_ledger::{CopyMark, Ledger, Page, Result, Shelves, Topic};
+use tidelock_ledger::{CopyMark, Ledger, Page, Result, Shelves, Stall, Topic};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -174,6 +174,14 @@ impl Shelves for Embedded {
             mark.put_on(&mut copy);
         }
         self.objects.put(&key_of(&copy), blob).await.map(|()| vec![copy])
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        self.objects.stall()
+    }
+
+    async fn try_writing(&self) -> Result<()> {
+        self.objects.try_writing().await
     }
 
     async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use async_trait::async_trait;
-use tidelock_ledger::{ByteStream, Content, Error, Result, collect};
+use tidelock_ledger::{ByteStream, Content, Error, Result, Stall, collect};
 use tidelock_untrusted::Readers;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +24,16 @@ pub struct Found {
 pub trait Objects: Send + Sync {
     /// Returns once the object is durable.
     async fn put(&self, key: &str, content: Content) -> Result<()>;
+
+    /// As [`Shelves::stall`](tidelock_ledger::Shelves::stall).
+    fn stall(&self) -> Option<Stall> {
+        None
+    }
+
+    /// As [`Shelves::try_writing`](tidelock_ledger::Shelves::try_writing).
+    async fn try_writing(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Makes an object durable that has been read, and whose writer may have been killed.
     async fn sync(&self, key: &str) -> Result<()>;

@@ -17,7 +17,7 @@ mod tests;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use tidelock_engine::machine::{ids_for, spare_memory_bytes};
@@ -29,6 +29,7 @@ pub use self::appetite::Usage;
 pub use self::room::Parallelism;
 pub(crate) use self::room::Room;
 use self::room::{Occupant, Simulation};
+use crate::billing::Account;
 
 /// How soon a waiting run looks again, though nothing has changed in the room.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
@@ -39,6 +40,7 @@ const RESTART_GAIN: usize = 4;
 
 pub(crate) struct Admission {
     room: Arc<Room>,
+    pub account: Arc<Account>,
     unpacked: Arc<Appetite>,
     packed: Arc<Appetite>,
     /// By the dispatcher's latest word.
@@ -51,6 +53,8 @@ pub struct JobSlot {
     number: u64,
     peak_bytes: AtomicU64,
     cpu_us: AtomicU64,
+    /// That of the sweep which it was admitted for. It pays for the runs that leave no record.
+    account: OnceLock<Arc<Account>>,
     /// Ends with the slot.
     life: Arc<CpuMeter>,
 }
@@ -79,7 +83,8 @@ impl Admission {
     pub fn new(room: &Arc<Room>, processes: u64, shares_start: bool) -> Self {
         let [unpacked, packed] = [false, true]
             .map(|is_packed| Arc::new(Appetite::guess(processes, is_packed, shares_start)));
-        Self { room: room.clone(), unpacked, packed, jobs_to_come: usize::MAX.into() }
+        let (room, account) = (room.clone(), Arc::default());
+        Self { room, account, unpacked, packed, jobs_to_come: usize::MAX.into() }
     }
 
     /// Unpacked runs elsewhere have taken this much.
@@ -104,32 +109,32 @@ impl Admission {
     /// Whether process ids admit so few unpacked runs that packed ones would use the cores better.
     pub fn is_short_of_ids(&self) -> bool {
         let (room, run) = (&self.room, self.unpacked.per_run());
-        let by_ids = (room.budget.processes / run.processes) as usize;
+        let by_ids = (room.budget().processes / run.processes) as usize;
         let by_the_rest = room.capacity(Usage { processes: 1, ..run }).min(self.jobs_left());
         by_ids < by_the_rest && by_ids * MAX_THRIFTY_WORKERS < room.cores()
     }
 
-    /// Whether the ids for so many `runs` were amply free at the start, and aren't now. Other workers on this
+    /// Whether the ids for so many `runs` have been amply free, and aren't now. Other workers on this
     /// machine may have taken them.
     pub fn is_crowded_out(&self, runs: u64, mode: PackMode) -> bool {
         let needed = self.appetite(mode).per_run().processes.saturating_mul(runs);
-        needed <= self.room.budget.processes / 7 * 6 && self.room.usable_processes() < needed
+        needed <= self.room.budget().processes / 7 * 6 && self.room.usable_processes() < needed
     }
 
     /// Whether a run of so many real `processes` could start here, if it were alone.
     pub fn has_ids_for(&self, processes: u64) -> bool {
-        ids_for(processes) <= self.room.budget.processes
+        ids_for(processes) <= self.room.budget().processes
     }
 
     /// Returns each run's share of the process ids, if as many run as may.
     pub fn ids_per_run(&self) -> u64 {
-        self.room.budget.processes / self.room.parallelism.jobs as u64
+        self.room.budget().processes / self.room.parallelism.jobs as u64
     }
 
     /// Returns for how many hosts a packed run may take process ids, if the machine has so many `runs` at once, or
     /// as many as this process may. A quarter is left for reruns, which aren't packed.
     pub fn ids_to_spare(&self, runs: u64) -> u64 {
-        let share = self.room.budget.processes / runs.max(self.room.parallelism.jobs as u64);
+        let share = self.room.budget().processes / runs.max(self.room.parallelism.jobs as u64);
         (share / 4 * 3).saturating_sub(appetite::OWN_PROCESSES)
     }
 
@@ -149,6 +154,7 @@ impl Admission {
     /// allotted for its next run, if that is alike.
     pub async fn allot(&self, slot: &JobSlot, mode: PackMode) -> Allotment {
         let (appetite, began) = (self.appetite(mode), Instant::now());
+        slot.account.get_or_init(|| self.account.clone());
         let mut changes = self.room.slots.subscribe();
         loop {
             if let Some(workers) =
@@ -196,12 +202,12 @@ impl JobSlot {
     /// Whether its run is to be alone, or memory is so short that none may lie idle.
     pub(crate) fn needs_all_room(&self) -> bool {
         self.room.claims.first() == Some(self.number)
-            || spare_memory_bytes() < self.room.budget.memory_bytes
+            || spare_memory_bytes() < self.room.budget().memory_bytes
     }
 
     /// A measurement of its run that is too high does no harm, up to this.
     pub(crate) fn harmless_bytes(&self) -> u64 {
-        self.room.budget.memory_bytes / self.room.parallelism.jobs as u64
+        self.room.budget().memory_bytes / self.room.parallelism.jobs as u64
     }
 
     /// It can be upgraded until the slot is given up.
@@ -258,7 +264,9 @@ impl JobSlot {
 
 impl Drop for JobSlot {
     fn drop(&mut self) {
-        self.room.unbilled_cpu_us.fetch_add(*self.cpu_us.get_mut(), Relaxed);
+        if let Some(account) = self.account.get() {
+            account.charge(self.take_cpu());
+        }
         self.room.slots.send_modify(|slots| _ = slots.remove(&self.number));
     }
 }

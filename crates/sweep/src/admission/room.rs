@@ -1,8 +1,8 @@
 //! The cores, memory and process ids that one process has for runs, and who holds them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::JobSlot;
 use super::appetite::{Appetite, Usage};
 use super::solitude::Claims;
+use crate::feed::lock;
 
 /// How much of a machine's processors to use.
 #[derive(Clone, Copy)]
@@ -25,13 +26,11 @@ pub struct Parallelism {
 pub(crate) struct Room {
     pub parallelism: Parallelism,
     /// For all runs together.
-    pub(super) budget: Usage,
+    budget: Mutex<Usage>,
     /// How many more process ids the machine has now.
     spare_processes: fn() -> u64,
     pub(super) slots: watch::Sender<Slots>,
     pub(super) claims: Claims,
-    /// The processor time of runs that left no record, such as those that gave way.
-    pub unbilled_cpu_us: AtomicU64,
 }
 
 /// Numbered in the order of entry.
@@ -93,11 +92,15 @@ fn usage_of<'a>(runs: impl Iterator<Item = &'a Simulation>) -> Usage {
     runs.map(|run| run.appetite.per_run()).fold(Usage::default(), Usage::plus)
 }
 
+/// A quarter of the spare memory is left for runs to grow in between two looks at them.
+fn usable_memory_bytes() -> u64 {
+    spare_memory_bytes() / 4 * 3
+}
+
 impl Room {
-    /// A quarter of the spare memory is left for runs to grow in between two looks at them, and an eighth
-    /// of the process ids for other programs.
+    /// An eighth of the process ids is left for other programs.
     pub fn on_this_machine(parallelism: Parallelism) -> Arc<Self> {
-        Self::new(parallelism, spare_memory_bytes() / 4 * 3, spare_processes)
+        Self::new(parallelism, usable_memory_bytes(), spare_processes)
     }
 
     pub(super) fn new(
@@ -105,20 +108,32 @@ impl Room {
         memory_bytes: u64,
         spare_processes: fn() -> u64,
     ) -> Arc<Self> {
-        let budget = Usage { memory_bytes, processes: spare_processes() / 8 * 7 };
-        let (slots, claims, unbilled_cpu_us) = Default::default();
-        Arc::new(Self { parallelism, budget, spare_processes, slots, claims, unbilled_cpu_us })
+        let budget = Usage { memory_bytes, processes: spare_processes() / 8 * 7 }.into();
+        let (slots, claims) = Default::default();
+        Arc::new(Self { parallelism, budget, spare_processes, slots, claims })
+    }
+
+    pub(super) fn budget(&self) -> Usage {
+        *lock(&self.budget)
+    }
+
+    /// Takes up what other programs have freed. A lower reading says nothing, since runs of its own may have the rest.
+    pub fn measure_again(&self) {
+        let (memory_bytes, processes) = (usable_memory_bytes(), self.usable_processes());
+        let mut budget = lock(&self.budget);
+        budget.memory_bytes = budget.memory_bytes.max(memory_bytes);
+        budget.processes = budget.processes.max(processes);
     }
 
     /// The most that a run can have which is alone.
     pub fn memory_bytes(&self) -> u64 {
-        self.budget.memory_bytes / 3 * 4
+        self.budget().memory_bytes / 3 * 4
     }
 
     /// What a further run may take. A run that would be alone is never refused.
     pub fn free_bytes(&self) -> u64 {
         let taken = self.slots.borrow().values().filter_map(Occupant::usage).reduce(Usage::plus);
-        taken.map_or(u64::MAX, |taken| self.budget.minus(taken).memory_bytes)
+        taken.map_or(u64::MAX, |taken| self.budget().minus(taken).memory_bytes)
     }
 
     /// Waits until a run that has [made way](JobSlot::make_way) leaves more than so many `bytes` free.
@@ -150,7 +165,7 @@ impl Room {
 
     /// Returns how many such runs can go at once, if there are no others.
     pub(super) fn capacity(&self, run: Usage) -> usize {
-        self.budget.holds(run).clamp(1, self.parallelism.jobs)
+        self.budget().holds(run).clamp(1, self.parallelism.jobs)
     }
 
     /// Returns the workers that each run needs, for as many as fit to use all the cores.
@@ -163,7 +178,7 @@ impl Room {
     pub(super) fn holds_up_to(&self, number: u64) -> bool {
         let slots = self.slots.borrow();
         let runs = || slots.range(..=number).filter_map(|(_, occupant)| occupant.simulation());
-        runs().count() <= 1 || self.budget.holds(usage_of(runs())) > 0
+        runs().count() <= 1 || self.budget().holds(usage_of(runs())) > 0
     }
 
     /// Whether there is room for `run`, and the ids that are free now suffice for it and for the others
@@ -174,7 +189,7 @@ impl Room {
         };
         let seen: u64 = simulations(slots).map(|run| run.processes).sum();
         let needed = taken.plus(run);
-        self.budget.holds(needed) > 0
+        self.budget().holds(needed) > 0
             && self.usable_processes() >= needed.processes.saturating_sub(seen)
     }
 
@@ -253,7 +268,7 @@ impl Room {
             return None;
         }
         let starters =
-            self.budget.minus(usage_of(simulations(slots))).holds(run).clamp(1, jobs_left);
+            self.budget().minus(usage_of(simulations(slots))).holds(run).clamp(1, jobs_left);
         Some(free.div_ceil(starters).clamp(due as usize, due.ceil() as usize).min(free))
     }
 
@@ -276,8 +291,8 @@ impl Room {
                 false
             });
             if let Some(number) = number {
-                let (peak_bytes, cpu_us, life) = Default::default();
-                return JobSlot { room: self.clone(), number, peak_bytes, cpu_us, life };
+                let (peak_bytes, cpu_us, account, life) = Default::default();
+                return JobSlot { room: self.clone(), number, peak_bytes, cpu_us, account, life };
             }
             changes.changed().await.expect("the sender is here");
         }

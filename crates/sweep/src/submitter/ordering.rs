@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidelock_inputs::{Hash, Listing};
 use tidelock_ledger::{Body, Content};
+use tidelock_untrusted::Escaped;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -29,6 +30,7 @@ use crate::{Error, Result, RunName, Runner, Sweep};
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// The inputs are read no more often than this, however many workers doubt them.
 const INPUT_CHECK_PERIOD: Duration = Duration::from_secs(10);
+const STALL_REMINDER_PERIOD: Duration = Duration::from_secs(300);
 /// Keeps each fact of an order far below the ledger's limit.
 const MAX_FACT_RUNS: usize = 1000;
 
@@ -73,6 +75,8 @@ pub(super) struct Fleet {
     /// The dispatcher in whose term the ledger was last found to have all that the submitter knows.
     dispatcher: Option<u64>,
     has_said_it_waits: bool,
+    /// When it spoke of the workers' stall, if that was lately.
+    stall_mentioned: Option<Instant>,
     inputs_checked: Option<Instant>,
 }
 
@@ -86,6 +90,7 @@ impl Crew {
             hopeless_since: None,
             dispatcher: None,
             has_said_it_waits: false,
+            stall_mentioned: None,
             inputs_checked: None,
         })
     }
@@ -290,6 +295,11 @@ impl Submitter {
             if !std::mem::replace(&mut fleet.has_said_it_waits, true) {
                 warn!("the fleet has no worker; waiting for one");
             }
+        }
+        fleet.stall_mentioned.take_if(|time| time.elapsed() > STALL_REMINDER_PERIOD);
+        if let Some(stall) = standing.stall.as_ref().filter(|_| fleet.stall_mentioned.is_none()) {
+            fleet.stall_mentioned = Some(Instant::now());
+            warn!("waiting for the fleet's workers, whose {}", Escaped::field(stall.to_string()));
         }
         // Workers put a job back for as long as an input is damaged, and can't mend it.
         if standing.doubts_inputs

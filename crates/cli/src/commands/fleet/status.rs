@@ -26,8 +26,9 @@ const PATIENCE: Duration = Duration::from_secs(6);
 #[derive(clap::Args)]
 #[command(after_help = "\
 A fleet is whole if every server serves, has room and can write, every keeper has every sweep's inputs,
-and every run has all its copies. A copy counts once its size has been checked since its shelf's
-start. Its bytes are read in rotation, or by `tidelock fleet audit`.")]
+every run has all its copies, and workers can store new ones.
+A copy counts once its size has been checked since its shelf's start.
+Its bytes are read in rotation, or by `tidelock fleet audit`.")]
 pub struct Status {
     /// The owner's, a reader's or a worker's file from `fleet plan`
     plan: PathBuf,
@@ -162,7 +163,7 @@ impl Overview {
             && self.incomplete_sweeps.is_empty()
             && self.short_keepers.is_empty()
             && self.audit.as_ref().is_some_and(Report::is_whole)
-            && self.work.is_some()
+            && self.work.as_ref().is_some_and(|work| work.stall.is_none())
     }
 
     pub fn exit(&self) -> Exit {
@@ -204,7 +205,7 @@ impl Display for Overview {
             Some(report) => {
                 report.shelves.iter().try_for_each(|shelf| write_shelf(out, shelf))?;
                 if let Some(problem) = &report.bucket_problem {
-                    writeln!(out, "the bucket can't be read: {problem}")?;
+                    writeln!(out, "the bucket fails: {}", Escaped::field(problem))?;
                 }
                 write_copies(out, report)?;
             }

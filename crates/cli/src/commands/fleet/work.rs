@@ -11,7 +11,7 @@ use tidelock_untrusted::Escaped;
 const NAMED_WORKERS: usize = 3;
 
 pub fn write(out: &mut Formatter, work: &Overview) -> fmt::Result {
-    let Overview { workers, window, shares, orders, worker_list } = work;
+    let Overview { workers, window, shares, orders, worker_list, stall } = work;
     writeln!(out, "{workers} workers, which may have {window} jobs at a time")?;
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     for worker in worker_list {
@@ -29,6 +29,9 @@ pub fn write(out: &mut Formatter, work: &Overview) -> fmt::Result {
     }
     for order in orders {
         write_order(out, order)?;
+    }
+    if let Some(stall) = stall {
+        writeln!(out, "no run finishes, since the workers' {}", Escaped::field(stall.to_string()))?;
     }
     Ok(())
 }

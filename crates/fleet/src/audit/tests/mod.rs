@@ -90,6 +90,7 @@ impl World {
             has_room: true,
             disk_problem: None,
             is_unwatched: false,
+            ..State::default()
         };
         self.inventory.probed(shelf, Ok(state), now, now);
     }

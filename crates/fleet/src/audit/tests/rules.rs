@@ -234,6 +234,7 @@ fn a_shelf_whose_disk_hangs_is_replaced_but_one_that_only_refuses_writes_is_not(
             has_room: false,
             disk_problem,
             is_unwatched: false,
+            ..State::default()
         };
         world.inventory.probed("a", Ok(state), world.now, world.now);
         world.settle();

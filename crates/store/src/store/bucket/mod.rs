@@ -16,10 +16,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
-use tidelock_ledger::{Content, Error, Result};
+use futures_util::{StreamExt, TryFutureExt, stream};
+use tidelock_ledger::{Content, Error, Result, Stall, StallWatch};
 
-use self::endpoint::StoreEndpoint;
+use self::endpoint::{Failure, StoreEndpoint};
 use self::failover::Addresses;
 use self::journal::ObjectJournal;
 use super::embedded::Log;
@@ -27,12 +27,15 @@ use super::objects::{Found, Object, Objects};
 
 /// A large object is read in ranges of this size, so that a failure costs only one.
 const READ_BYTES: u64 = 16 << 20;
+const TRIAL_KEY: &str = "write-trial";
+const TRIAL_BYTES: usize = 4096;
 
 #[derive(Clone)]
 struct Bucket {
     location: Arc<str>,
     addresses: Arc<Addresses>,
     has_written: Arc<AtomicBool>,
+    writes: Arc<StallWatch>,
 }
 
 /// `location` is `s3://BUCKET/PREFIX`.
@@ -44,7 +47,8 @@ pub(super) fn open(location: &str) -> crate::Result<(Arc<dyn Objects>, Arc<dyn L
 impl Bucket {
     fn over(location: &str, endpoints: Vec<StoreEndpoint>) -> Self {
         let addresses = Addresses::new(endpoints).into();
-        Self { location: location.into(), addresses, has_written: Arc::default() }
+        let (has_written, writes) = Default::default();
+        Self { location: location.into(), addresses, has_written, writes }
     }
 
     /// Stores `bytes` unless `key` is taken, atomically. `false` if it is, which may be by an earlier try.
@@ -52,6 +56,13 @@ impl Bucket {
         let is_new = self.ask(|endpoint, silence| endpoint.create(key, bytes, silence)).await?;
         self.has_written.store(true, Relaxed);
         Ok(is_new)
+    }
+
+    async fn write(&self, key: &str, content: &Content) -> Result<()> {
+        let note = |failure: &Failure| self.writes.failed(format!("{}: {failure}", self.location));
+        self.ask(|endpoint, silence| endpoint.put(key, content, silence).inspect_err(note)).await?;
+        self.writes.succeeded();
+        Ok(())
     }
 
     async fn get_part(&self, key: &str, start: u64, end: u64) -> Result<Option<(u64, Bytes)>> {
@@ -63,8 +74,19 @@ impl Bucket {
 #[async_trait]
 impl Objects for Bucket {
     async fn put(&self, key: &str, content: Content) -> Result<()> {
-        self.ask(|endpoint, silence| endpoint.put(key, &content, silence)).await?;
+        self.write(key, &content).await?;
         self.has_written.store(true, Relaxed);
+        Ok(())
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        self.writes.stall()
+    }
+
+    async fn try_writing(&self) -> Result<()> {
+        self.write(TRIAL_KEY, &Content::of_bytes(vec![0; TRIAL_BYTES])).await?;
+        // Runs are stored even where nothing may be deleted, and the next trial takes this one's place.
+        self.delete(TRIAL_KEY).await.ok();
         Ok(())
     }
 

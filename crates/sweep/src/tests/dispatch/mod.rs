@@ -461,6 +461,7 @@ fn a_machines_extra_workers_get_jobs_only_while_a_processor_is_idle() {
                 ended,
                 spent,
                 has_idle_processor,
+                stall: None,
             },
             now,
         );

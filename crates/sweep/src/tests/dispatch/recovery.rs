@@ -177,6 +177,7 @@ fn a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has() {
                 ended,
                 spent,
                 has_idle_processor: true,
+                stall: None,
             },
             now,
         );

@@ -83,10 +83,18 @@ fn a_stalled_or_slow_worker_is_overtaken_and_its_late_answer_changes_nothing() {
     rig.client(0).pause().unwrap();
     rig.open_gates(0..WORKERS);
     rig.finish(0);
-    let (before, log_bytes) = (rig.results(), rig.log(0).len());
+    // A late answer that is committed does add to what its seed has cost.
+    let results = |rig: &Rig| {
+        let mut results = rig.results();
+        for line in results.values_mut() {
+            line["cpu_total_s"].take();
+        }
+        results
+    };
+    let (before, log_bytes) = (results(&rig), rig.log(0).len());
     rig.client(0).resume().unwrap();
     rig.wait("the late worker is done", |rig| rig.log(0)[log_bytes..].contains("finished"));
-    assert_eq!(rig.results(), before);
+    assert_eq!(results(&rig), before);
 
     // This one renews its leases, and never ends a seed.
     rig.load();

@@ -49,6 +49,35 @@ fn a_stray_goes_only_if_its_runs_are_kept_elsewhere_or_it_is_a_mirror() {
 }
 
 #[test]
+fn a_deleted_stores_uncommitted_copies_go_too() {
+    let (fleet, user) = started();
+    // The listings at the shelves' start are over when this is.
+    fleet_command(&fleet, "audit", "").expect(0);
+    let store = user.start("store", &[]);
+    user.shelve(&store, 0..3);
+    user.delete(&store);
+    eventually("the shelves are empty", || shelved(&fleet).is_empty());
+}
+
+#[test]
+fn copies_that_were_made_after_the_keepers_backup_count_again() {
+    let (mut fleet, user) = started();
+    let mut store = user.start("store", &[]);
+    user.finish(&mut store, 0..3);
+    fleet.back_up(Node::Keeper(0), "old");
+    for shelf in [0, 1] {
+        fleet.wipe(Node::Shelf(shelf));
+        fleet.start(Node::Shelf(shelf));
+        eventually("its copy is replaced", || fleet.copies(shelf).len() == 1);
+        fleet.wait_until_whole();
+    }
+    fleet.restore(Node::Keeper(0), "old");
+    fleet.start(Node::Keeper(0));
+    fleet.wait_until_whole();
+    User::new(&fleet).expect_traces(&store);
+}
+
+#[test]
 fn a_stray_stays_while_the_other_copies_of_its_runs_are_rotten() {
     let (fleet, user) = started();
     let mut store = user.start("store", &[]);

@@ -131,6 +131,9 @@ impl Audit {
         }
         if catalog.standing().next().is_some() {
             self.want_strays(Instant::now() + LATE_WRITES);
+        } else {
+            // A worker may have been killed between storing a trace and committing it.
+            self.want_strays_soon(LATE_WRITES);
         }
         let inputs =
             Vec::from_iter(self.census.inputs_of(sweep, outline).await?.into_iter().map(Released));

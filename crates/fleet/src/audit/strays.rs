@@ -11,7 +11,8 @@
 //! A bucket may hold the copies of other fleets too, so there only a copy with this fleet's [mark](tidelock_ledger::CopyMark)
 //! can be a stray.
 //!
-//! So a stray stays if it is the only trace of some run, or if its head is damaged.
+//! So a stray stays if it is the only trace of some run, or if its head is damaged. If it is a copy of a blob that the ledger
+//! knows and is short of, as after keepers have gone back to before a repair, it counts again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tidelock_ledger::{
-    BlobCopy, Body, Error, Fact, Hash, Holdings, OnDamage, Reason, Result, RunId, Topic,
+    BlobCopy, Body, Error, Fact, Hash, Holdings, OnDamage, Reason, Result, RunId, Standing, Topic,
 };
 use tidelock_store::blob;
 use tokio::time::{Instant, sleep};
@@ -33,6 +34,8 @@ use crate::locked;
 const PERIOD: Duration = Duration::from_hours(24);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const RELISTING_PAUSE: Duration = Duration::from_secs(10);
+/// The listings that deletions ask for take at most one part in so many of the time.
+const IDLE_PARTS: u32 = 20;
 const SHELVES_AT_ONCE: usize = 8;
 /// So that their orders fit one commit.
 const STRAYS_PER_COMMIT: usize = 500;
@@ -46,6 +49,8 @@ pub struct Schedule {
     wanted: BTreeSet<Instant>,
     /// When the last listing of all began.
     pub listed_at: Option<Instant>,
+    /// How long that took.
+    took: Duration,
 }
 
 /// A run with its digest and its failures. A checker may judge two runs of one digest differently.
@@ -53,9 +58,29 @@ type Run = (RunId, Hash, Vec<String>);
 /// A stray, with the runs that it holds.
 type Stray = (BlobCopy, Vec<Run>);
 
+/// Whether the ledger knows `blob`, and has neither let it expire nor found all of it spare.
+fn is_wanted(blob: Hash, holdings: &Holdings) -> bool {
+    let copies = holdings.get(blob).into_iter().flat_map(|holding| &holding.copies);
+    let mut standings = copies.map(|copy| holdings.standing(copy.id));
+    let is_expired = |standing| {
+        matches!(standing, Standing::Doomed(Reason::Expired) | Standing::Deleted(Reason::Expired))
+    };
+    !standings.clone().any(is_expired)
+        && standings.any(|standing| matches!(standing, Standing::Sound | Standing::Lost(_)))
+}
+
 impl Audit {
     pub(super) fn want_strays(&self, at: Instant) {
         locked(&self.strays).wanted.insert(at);
+    }
+
+    /// Has the shelves listed after at least this `pause`, unless a listing is planned already.
+    pub(super) fn want_strays_soon(&self, pause: Duration) {
+        let (mut schedule, now) = (locked(&self.strays), Instant::now());
+        if schedule.wanted.last().is_none_or(|&at| at <= now) {
+            let pause = pause.max(schedule.took * IDLE_PARTS);
+            schedule.wanted.insert(now + pause);
+        }
     }
 
     /// Lists each shelf once it has begun to answer, then daily, and on demand. A bucket may charge for that, and is
@@ -100,7 +125,7 @@ impl Audit {
             if is_wanted {
                 let mut schedule = locked(&self.strays);
                 schedule.wanted.retain(|&at| at > now);
-                schedule.listed_at = Some(now);
+                (schedule.listed_at, schedule.took) = (Some(now), now.elapsed());
             }
         }
     }
@@ -142,7 +167,7 @@ impl Audit {
                 let copies = self.delete_copies(copies, &catalog, sweep).await;
                 info!(%sweep, shelf, copies, "deleted stray copies of a deleted store");
             } else if catalog.naming_of(sweep).is_some() {
-                self.order_spare_strays_deleted(sweep, strays).await?;
+                self.settle_strays(sweep, strays).await?;
             }
         }
         Ok(())
@@ -177,18 +202,25 @@ impl Audit {
         Ok(())
     }
 
-    /// The audit then carries out those orders like any other.
-    async fn order_spare_strays_deleted(&self, sweep: Hash, strays: Vec<Stray>) -> Result<()> {
+    /// Commits those of the `strays` that are wanted, and orders the spare ones deleted. The audit then carries out those
+    /// orders like any other.
+    async fn settle_strays(&self, sweep: Hash, strays: Vec<Stray>) -> Result<()> {
         let (topic, mut holdings) = (Topic::Runs(sweep), Holdings::default());
         let mut follower = self.ledger.follow(topic).on_damage(OnDamage::GoOn);
         for strays in strays.chunks(STRAYS_PER_COMMIT) {
             follower.catch_up(|fact| _ = holdings.apply(&fact)).await?;
-            let mut spare = Vec::new();
-            for stray in strays {
-                spare.extend(
-                    self.grounds_for(stray, &holdings).await.map(|grounds| (&stray.0, grounds)),
-                );
+            let (mut spare, mut found) = (Vec::new(), Vec::new());
+            for stray @ (copy, _) in strays {
+                if let Some(grounds) = self.grounds_for(stray, &holdings).await {
+                    spare.push((copy, grounds));
+                } else if is_wanted(copy.blob, &holdings)
+                    && self.look(copy, Depth::Bytes, || {}).await.is_ok()
+                {
+                    info!(%sweep, shelf = copy.shelf, copy = copy.key(), "a stray copy counts again");
+                    found.push(Fact::of_sweep(sweep, Body::Copy(copy.clone())));
+                }
             }
+            self.commit(found).await?;
             for _ in 0..COMMIT_TRIES {
                 // Those looks have taken a while, and the commit fails if the sweep changes from here on.
                 let end = self.own.end_of(topic).await?;

@@ -333,6 +333,18 @@ fn a_command_that_hangs_only_now_and_then_fails_and_a_slow_one_passes() {
 }
 
 #[test]
+fn a_driver_that_hangs_only_now_and_then_fails_beside_an_eventually_too() {
+    let with_some = |seconds: u32| {
+        let script =
+            format!("[ $(busybox od -An -N1 -tu1 /dev/urandom) -ge 128 ] || sleep {seconds}");
+        let package = Package::empty().with("a", "t/singleton_driver_x", &script);
+        sweep(&package.with("b", "t/eventually_y", "").import(""), "--seeds 1..24")
+    };
+    with_some(300).expect(0);
+    with_some(100_000).expect(1).says("t/singleton_driver_x never ended could not be decided");
+}
+
+#[test]
 fn an_anytime_command_that_takes_minutes_passes() {
     let slow =
         Package::empty().with("a", "t/serial_driver_x", "").with("b", "t/anytime_y", "sleep 200");

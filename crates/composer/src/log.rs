@@ -15,13 +15,12 @@ const WORDS: [(Deed, &str); 7] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deed {
     Found,
-    /// The composer waits for it: a `finally_` command that is to start once the drivers have ended, or a driver
-    /// that has outlasted that wait.
+    /// The composer waits for it: a `finally_` command that is to start once the drivers have ended.
     Awaited,
     Started,
     /// It has come to its own end, with any status.
     Ended,
-    /// It is an `anytime_` command that has had its [time](crate::OVERDUE_MS) after the faults, and is about to be killed.
+    /// It is an `anytime_` command, or an old driver, that has had its [time](crate::OVERDUE_MS) after the faults, and is about to be killed.
     Overdue,
     /// The composer has ended it, or it has gone down with its container.
     Killed,

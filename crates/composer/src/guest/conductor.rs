@@ -54,8 +54,8 @@ pub struct Conductor<'a> {
     running: Vec<(usize, Order)>,
     awaited: &'a [&'a str],
     began_ns: u64,
-    /// No `anytime_` command is overdue before this time.
-    anytime_until_ms: u64,
+    duration_ms: u64,
+    latest_driver_ms: u64,
     quiet_until_ms: u64,
     has_stopped_faults: bool,
     /// Some driver has not got to its own end, so no `finally_` command may follow.
@@ -69,7 +69,8 @@ impl<'a> Conductor<'a> {
             running: Vec::new(),
             awaited,
             began_ns: linux::monotonic_ns(),
-            anytime_until_ms: NEVER.min(duration_ms.saturating_mul(ANYTIME_DURATIONS)),
+            duration_ms,
+            latest_driver_ms: 0,
             quiet_until_ms: 0,
             has_stopped_faults: false,
             has_lost_driver: false,
@@ -86,15 +87,6 @@ impl<'a> Conductor<'a> {
     pub fn log(&self, at_ms: u64, deed: Deed, place: usize) {
         let Command { name, container, .. } = &self.commands[place];
         say(&format!("{}", Line { at_ms, deed, command: name, container }));
-    }
-
-    /// Logs the `deed` for each running command of these kinds.
-    pub fn log_running(&self, deed: Deed, is_wanted: fn(Kind) -> bool) {
-        for &(place, _) in &self.running {
-            if is_wanted(self.commands[place].kind) {
-                self.log(self.now_ms(), deed, place);
-            }
-        }
     }
 
     fn now_ns(&self) -> u64 {
@@ -169,8 +161,14 @@ impl<'a> Conductor<'a> {
             return;
         }
         self.log(at_ms, Deed::Started, place);
+        if kind.is_driver() {
+            self.latest_driver_ms = at_ms;
+        }
         if kind.is_last() {
-            self.interrupt(Kind::is_driver);
+            // Drivers that have had a whole `duration` may hang, and only a time without faults can show that.
+            if at_ms.saturating_sub(self.latest_driver_ms) < self.duration_ms {
+                self.interrupt(Kind::is_driver);
+            }
             self.wind_down();
         }
         self.launch(place);
@@ -252,13 +250,14 @@ impl<'a> Conductor<'a> {
         self.wind_down();
     }
 
-    /// Ends the faults, and then the `anytime_` commands, since a last command may destroy what they look at.
+    /// Ends the faults, and then the commands that are left, since a last command may destroy what they look at.
     fn wind_down(&mut self) {
         self.stop_faults();
-        self.wait(self.anytime_until_ms.max(self.now_ms() + OVERDUE_MS), |this| {
-            this.running.is_empty()
-        });
-        self.log_running(Deed::Overdue, |_| true);
+        let until_ms = NEVER.min(self.duration_ms.saturating_mul(ANYTIME_DURATIONS));
+        self.wait(until_ms.max(self.now_ms() + OVERDUE_MS), |this| this.running.is_empty());
+        for &(place, _) in &self.running {
+            self.log(self.now_ms(), Deed::Overdue, place);
+        }
         self.interrupt(|_| true);
     }
 }

@@ -202,7 +202,6 @@ impl Drawing<'_, '_> {
                 return !self.conductor.has_lost_driver;
             }
             if at_ms == until_ms {
-                self.conductor.log_running(Deed::Awaited, Kind::is_driver);
                 return false;
             }
             self.start_one(dice, at_ms);

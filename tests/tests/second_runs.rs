@@ -107,6 +107,7 @@ fn seeds_that_a_sick_checker_failed_before_any_had_passed_pass_on_the_mended_mac
     let (bench, sweep) = (hooked_bench("echo", "hello"), format!("{SWEEP} 1..4 --jobs 2"));
     let hook = "[ $TIDELOCK_SEED != 3 ]";
     with_hook(&bench, NO_MODULE, &sweep).expect(1).says("4 failed");
+    let sweep = format!("{sweep} --retry");
     with_hook(&bench, NO_MODULE, &sweep).expect(1).says("4 failed");
     with_hook(&bench, hook, &sweep).expect(1).says("1 failed, 3 passed").says("passes it now");
     // A pass has vouched for this failure.
@@ -124,7 +125,7 @@ fn an_overruled_failure_stays_so_when_the_journal_is_rebuilt() {
     let (bench, sweep) = (hooked_bench("echo", "hello"), format!("{SWEEP} 1..3 --jobs 2"));
     let hook = "[ $TIDELOCK_SEED != 3 ]";
     with_hook(&bench, NO_MODULE, &sweep).expect(1).says("3 failed");
-    with_hook(&bench, hook, &sweep).expect(1).says("1 failed, 2 passed");
+    with_hook(&bench, hook, &format!("{sweep} --retry")).expect(1).says("1 failed, 2 passed");
     std::fs::remove_file(bench.path("store/ledger.journal")).unwrap();
     with_hook(&bench, hook, &format!("{sweep} --verify")).expect(1).says("1 failed, 2 passed");
     bench.tidelock("verify store").expect(0);
@@ -141,16 +142,21 @@ fn a_machine_that_is_mended_during_a_sweep_leaves_no_false_failure() {
 }
 
 #[test]
-fn a_resumed_hunt_tries_its_checker_again() {
+fn a_checkers_failure_that_has_been_reported_gives_way_to_no_pass_unasked() {
     let (bench, hunt) = (hooked_bench("true", ""), "hunt s.yaml --store store --runs 1 --jobs 1");
     with_hook(&bench, NO_MODULE, hunt).expect(1);
-    with_hook(&bench, "", hunt).expect(0);
+    with_hook(&bench, "", hunt).expect(1);
+
+    let (bench, sweep) = (hooked_bench("true", ""), |seeds| format!("{SWEEP} {seeds} --jobs 1"));
+    with_hook(&bench, "false", &sweep("1..2")).expect(1);
+    with_hook(&bench, "", &sweep("1..2")).expect(1).says("2 failed").says("--retry");
+    with_hook(&bench, "", &sweep("1..4")).expect(1).says("2 failed, 2 passed");
 }
 
 #[test]
 fn a_run_that_has_failed_by_itself_is_not_made_again_for_its_checker() {
     let (bench, sweep) = (hooked_bench("false", ""), format!("{SWEEP} 1..2"));
     with_hook(&bench, NO_MODULE, &sweep).expect(1);
-    with_hook(&bench, "touch $BENCH/ran", &sweep).expect(1).says("2 failed");
+    with_hook(&bench, "touch $BENCH/ran", &format!("{sweep} --retry")).expect(1).says("2 failed");
     assert!(!bench.path("ran").exists());
 }

@@ -59,7 +59,7 @@ pub struct Sweep {
     keep_failing_only: bool,
     // Gives those seeds another chance of a result. Off because such a seed may kill more workers.
     // Turn it on once the cause is mended. See journal/bugs/healthy-set-aside.md.
-    /// Try again the seeds that were set aside
+    /// Try again the seeds that were set aside, or that checkers failed before any had passed
     #[arg(long)]
     retry: bool,
     // Repairs the whole store, beyond `--seeds`. Off because it reads all that is stored. Turn it
@@ -217,7 +217,7 @@ impl Sweep {
             let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        let submitter =
+        let mut submitter =
             Submitter::attach(sweep, workers, local_runner, seeds, self.policy(), self.verify)
                 .await?;
         if self.retry {

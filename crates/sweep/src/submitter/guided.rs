@@ -38,7 +38,7 @@ impl Submitter {
     ) -> Result<Self> {
         let mut submitter = Self::new(sweep, workers, local_runner, policy).await?;
         submitter.forgive_machines_faults().await?;
-        submitter.doubt_checkers(true).await?;
+        submitter.keep_reported_failures();
         submitter.name_first_runs();
         let policy = submitter.policy;
         let fold = submitter.feed.fold.clone();

@@ -69,6 +69,8 @@ pub struct Submitter {
     unchecked: BTreeSet<RunName>,
     /// The outstanding runs that a hunt's guide has been shown already.
     shown_early: BTreeSet<RunName>,
+    /// The runs that checkers had failed before this command began. No later pass overrules those unasked.
+    reported: BTreeSet<RunName>,
     /// Whether its order asks for screens, in which it no longer believes.
     has_stale_order: bool,
     is_stopping: bool,
@@ -131,7 +133,7 @@ impl Submitter {
         }
         submitter.asked = Some(asked);
         submitter.forgive_machines_faults().await?;
-        submitter.doubt_checkers(true).await?;
+        submitter.keep_reported_failures();
         submitter.name_first_runs();
         Ok(submitter)
     }
@@ -192,6 +194,7 @@ impl Submitter {
             chosen: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             shown_early: BTreeSet::new(),
+            reported: BTreeSet::new(),
             has_stale_order: false,
             is_stopping: false,
             postponed_in_a_row: 0,
@@ -238,7 +241,11 @@ impl Submitter {
         self.slow_cpu.subscribe()
     }
 
-    pub async fn retry_set_aside(&self) -> Result<()> {
+    /// Gives another chance to the runs that were set aside, and to those that checkers failed before any had passed.
+    pub async fn retry_set_aside(&mut self) -> Result<()> {
+        self.reported.clear();
+        self.doubt_checkers(true).await?;
+        self.name_first_runs();
         self.forgive(History::has_failed_attempts, true).await
     }
 

@@ -1,6 +1,8 @@
 //! The runs that a submitter has made again, beyond the sample: its first, its first failure, and those that
 //! checkers may have failed only because their machine was sick.
 
+use tracing::warn;
+
 use super::Submitter;
 use crate::attempt::{Entry, Event};
 use crate::{Error, History, Policy, Result, RunName};
@@ -40,10 +42,26 @@ impl Submitter {
         lowest.map(|lowest| wishes.range(lowest..).cloned().collect()).unwrap_or_default()
     }
 
+    /// A sick machine and then a sound one leave the same records as the other way round, so only the user can say that
+    /// the later verdict is the true one.
+    pub(super) fn keep_reported_failures(&mut self) {
+        if self.sweep.definition.has_checkers() {
+            let fold = self.feed.fold.clone();
+            let survey = &fold.lock().survey;
+            let unvouched = survey.values().filter(|run| run.grounds_for_doubt().is_some());
+            self.reported = unvouched.map(|run| run.name.clone()).collect();
+        }
+        if self.asked.is_some() && self.reported.iter().any(|run| self.follows(run)) {
+            warn!(
+                "checkers failed seeds before any had passed. If their machine was to blame, give --retry"
+            );
+        }
+    }
+
     /// Has the runs made again that checkers failed before any run had passed, if one has by now. Otherwise
-    /// a command that `is_starting` tries one of them, since its machines may have been mended. Returns whether
+    /// a command that `is_retrying` tries one of them, since its machines may have been mended. Returns whether
     /// there was any.
-    pub(super) async fn doubt_checkers(&self, is_starting: bool) -> Result<bool> {
+    pub(super) async fn doubt_checkers(&self, is_retrying: bool) -> Result<bool> {
         if !self.sweep.definition.has_checkers() {
             return Ok(false);
         }
@@ -52,10 +70,10 @@ impl Submitter {
             let runs = survey.values().filter(|run| self.follows(&run.name));
             let has_pass =
                 runs.clone().any(|run| run.results().any(|result| result.failures.is_empty()));
-            let doubts = runs.filter_map(|run| {
+            let doubts = runs.filter(|run| !self.reported.contains(&run.name)).filter_map(|run| {
                 Some(Entry::now(Event::Doubted(run.grounds_for_doubt()?)).to_body(&run.name))
             });
-            Vec::from_iter(doubts.take(if has_pass { usize::MAX } else { is_starting.into() }))
+            Vec::from_iter(doubts.take(if has_pass { usize::MAX } else { is_retrying.into() }))
         };
         if doubts.is_empty() {
             return Ok(false);

@@ -106,6 +106,16 @@ fn a_pointer_that_is_a_whole_home_out_crashes_as_it_does_in_a_real_process() {
 }
 
 #[test]
+fn a_screen_of_few_hosts_hides_no_wild_pointer() {
+    let bench = Bench::with_program("lodger");
+    bench.write("s.yaml", scenario(&[("a", 3, &lodger("rest")), ("b", 1, &lodger("poke"))]));
+    for (store, options) in [("plain", ""), ("packed", "--pack")] {
+        let sweep = "sweep s.yaml --seeds 1 --jobs 1 --screen --rerun-percent 0";
+        bench.tidelock(&format!("{sweep} --store {store} {options}")).expect(1).says("SIGSEGV");
+    }
+}
+
+#[test]
 fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
     for (reaction, execution, note) in [
         ("count-if-poked", "native", "no result while"),

@@ -60,8 +60,13 @@ impl Packing {
         }
     }
 
+    /// A pack that isn't confirmed can hide a wild pointer, and only many hosts gain enough for that.
     pub fn mode_of_screen(&self) -> PackMode {
-        if self.asked == PackMode::Never { PackMode::Never } else { PackMode::Unconfirmed }
+        if self.asked == PackMode::Never || !self.has_many_hosts {
+            self.asked
+        } else {
+            PackMode::Unconfirmed
+        }
     }
 
     pub fn fits_unpacked(&self, admission: &Admission) -> bool {

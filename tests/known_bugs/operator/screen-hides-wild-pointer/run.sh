@@ -1,6 +1,6 @@
 #!/bin/bash
 # What goes wrong: a program writes far outside its memory, and `--screen` passes it.
-# Cause: screened hosts are packed, so the write reaches a neighbour, and only a failure, the first seed and a sample get a second run.
+# Cause: a screen of 100 processes or more packs them, so the write reaches a neighbour, and only a failure, the first seed and a sample get a second run.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"
 
 mkdir project
@@ -9,6 +9,7 @@ cc -O1 -D_GNU_SOURCE -I "$LIB/../../../guests" -o project/lodger "$LIB/../../../
     echo 'general: { stop_time: 1s }'
     echo 'hosts:'
     for n in 0 1 2; do echo "  a$n: { home: $n, processes: [{ path: ./lodger, args: $n rest }] }"; done
+    echo '  crowd: { count: 100, processes: [{ path: ./lodger, args: 0 rest }] }'
     echo '  b: { home: 3, processes: [{ path: ./lodger, args: 0 poke }] }'
 } > project/s.yaml
 sweep() { t sweep project/s.yaml --seeds 1 --jobs 1 --store "$@"; }

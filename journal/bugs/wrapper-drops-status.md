@@ -1,15 +1,15 @@
-# A script dropped its server's status
+# `server; cleanup` passed though the server had failed
 
-**How it showed.** `server; cleanup` passed, though the server had exited with 3 and no report.
+**How it showed.** `sh -c 'echo up; exit 3'; echo cleaned` passed, and so did `client | tee log` with a client that complained and failed.
 
-**Cause.** A child's status is its parent's business.
+**Cause.** Any status that a parent had collected passed, since a test or a retry makes the same calls.
 
-**Fix.** [Ends are judged by facts](../ends-by-facts.md). No parent can drop the status of a server: a process that holds the `ready` port or, with no such port, has listened or written the line.
+**Fix.** Such a failure is in doubt if the process wrote to its service's output, its program never exits with 0 on that host, and it is not one of the system's tools (`contract/tries.rs`). [The design](../unjudged.md) has the options and the price.
 
-**What is left.** A program that does neither makes the same calls as `test-for-feature` in `test-for-feature; server`, so no rule can fail one and pass the other. The summary names its status, and `strict_children: true` asks about it.
+**What is left.** A silent failure passes. So does one whose program has succeeded at another time, and all scripts that are given to one interpreter by name count as one program.
 
-**Test.** `descendants::a_script_cannot_drop_the_failure_of_a_real_server` and `a_dropped_status_is_named_and_strict_children_asks_about_it`, and the script in `tests/known_bugs` for the rest.
+**Test.** `borrowed_excuses::a_program_that_fails_aloud_must_succeed_at_some_time`, and `planted.rs`.
 
-**Cost.** A tool that listens and fails, as Erlang's do in an `until` loop, is asked about unless `ready` names a port.
+**Cost.** One more pass over the records of a host on which a parent has collected a failure.
 
-**Found by:** an independent review of the known limits.
+**Found by** an independent review of the known issues.

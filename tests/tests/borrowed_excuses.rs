@@ -126,6 +126,23 @@ fn a_subshell_answers_for_what_it_has_printed_before_a_search() {
 }
 
 #[test]
+fn a_program_that_fails_aloud_must_succeed_at_some_time() {
+    let client = "perl -e 'exit if -e q(up); warn qq(refused\\n); exit 3'";
+    check_scripts(
+        "",
+        &[
+            (&format!("{client}; echo cleaned"), "", Asks),
+            (&format!("{client} | tee log"), "", Asks),
+            ("sh -c 'echo up; exit 3'; (:); echo cleaned", "", Asks),
+            (&format!("until {client}; do touch up; done"), "", Passes),
+            (&format!("touch up; {client}; rm up; {client}; true"), "", Passes),
+            (&format!("{client} 2> /dev/null; true"), "", Passes),
+            ("rmdir missing; true", "", Passes),
+        ],
+    );
+}
+
+#[test]
 fn a_process_that_becomes_a_search_answers_for_what_it_wrote_before() {
     let fails = "sleep 2; warn qq(fatal\\n); exec qw(grep -q word /dev/null)";
     check_scripts(

@@ -47,7 +47,9 @@ fn an_exit_is_excused_only_if_its_last_second_names_the_error() {
         ("print(error, flush=True); os.abort()", Passed),
         ("print(error, flush=True); time.sleep(0.9); sys.exit(0)", Passed),
         ("print(error, flush=True); time.sleep(1.1); sys.exit(1)", End),
-        ("time.sleep(9); raise", Passed),
+        ("time.sleep(0.09); raise", Passed),
+        ("time.sleep(0.11); raise", End),
+        ("time.sleep(9); raise", End),
         ("time.sleep(11); raise", End),
         ("sys.exit('the store is not writable')", End),
         ("print(error, flush=True); os.kill(os.getpid(), signal.SIGSEGV)", End),
@@ -95,6 +97,7 @@ fn only_a_report_that_names_the_error_is_excused_with_the_exit() {
         (format!("os.fork() or ({panics}, os._exit(2))"), Passed),
         (panics.into(), Report),
         (format!("{panics}; os.system('touch f')"), Report),
+        (format!("{panics}; os.system('perl -e \"open F, q(>f) or die qq($!\\\\n)\"')"), Report),
         ("print(error); assert False, 'the index is behind'".into(), Report),
     ];
     check(cases.map(|(answer, expected)| {

@@ -344,7 +344,9 @@ fn an_error_is_named_by_its_number_or_by_a_log_some_time_before_its_panic() {
         ("echo 'FATAL: fdatasync() returned 5'", 0),
         ("echo FATAL: operating system error 2", 1),
     ] {
-        let text = &format!("echo x 2> /dev/null > f && exec sleep 1d; sleep 2; {words}; exit 2");
+        let text = &format!(
+            "echo x 2> /dev/null > f && exec sleep 1d; sleep 2; perl -e 'open F, q(>f)'; {words}; exit 2"
+        );
         assert_eq!(Script { process, rest, ..Script::of(text) }.run().code, Some(code), "{words}");
     }
 }

@@ -10,7 +10,7 @@ use tidelock_tests::services::Script;
 struct Case {
     text: String,
     process: String,
-    host: String,
+    logs: String,
     other_hosts: String,
     general: String,
     faults: String,
@@ -52,6 +52,29 @@ const DEFECTS: &[Change] = &[
         case.checks += "{ run: [sh, -c, 'for f in $(ls $TIDELOCK_SCENARIO_FOLDER); do \
                         [ ! -e db/$f ] || cmp db/$f $TIDELOCK_SCENARIO_FOLDER/$f || exit; done'] },";
     }),
+    ("a script goes on after its client has failed", |case| {
+        case.text =
+            "perl -e 'warn qq(wrong\\n) and exit 3 if shift eq q(true)' $DEFECT | cat".into();
+    }),
+    ("only its old log has the line that must be printed", |case| {
+        case.text =
+            "if [ -e db.log ] && $DEFECT; then grep leader db.log; else echo leader >> db.log; fi"
+                .into();
+        case.logs += "db.log,";
+        case.faults += "{ do: restart, hosts: db, at: 20s },";
+        case.checks += "{ must_print: leader, hosts: db, from: 20s },";
+    }),
+    ("a forbidden line stays in Perl's buffer", |case| {
+        case.text =
+            "perl -e 'print qq(corrupt\\n) if shift eq q(true); sleep 999' $DEFECT & :".into();
+        case.checks += "{ must_not_print: corrupt, hosts: db },";
+    }),
+    ("it goes on after an error of the disk, and names that later", |case| {
+        case.text = "mkdir /dev/shm/once && { sleep 10; echo x 2> /dev/null > data || \
+                     { $DEFECT && sleep 0.5; echo fatal: No space left on device >&2; exit 1; }; }"
+            .into();
+        case.faults += "{ do: disk_full, hosts: db, at: 9s, for: 8s },";
+    }),
     ("a child crashes", |case| case.text = "$DEFECT && sh -c 'kill -SEGV $$'".into()),
     ("a child fails unheard", |case| case.text = "(sleep 20; ! $DEFECT) & :".into()),
     ("it writes a report", |case| case.text = "$DEFECT && echo KeyError: 7 >&2".into()),
@@ -68,7 +91,7 @@ const INNOCENTS: &[Change] = &[
     ("lines", |case| case.text.insert_str(0, "seq 3000; seq 3000 >&2; ")),
     ("a log", |case| {
         case.text.insert_str(0, "echo started >> /dev/shm/db.log; ");
-        case.host += "logs: [/dev/shm/db.log],";
+        case.logs += "/dev/shm/db.log,";
     }),
     ("a delay", |case| case.text.insert_str(0, "sleep 3; ")),
     ("a pause", |case| case.faults += "{ do: pause, hosts: db, at: 58s, for: 1s },"),
@@ -85,11 +108,12 @@ const INNOCENTS: &[Change] = &[
 
 /// Returns Tidelock's exit status.
 fn judge(case: &Case, has_defect: bool) -> Option<i32> {
-    let Case { text, process, host, other_hosts, general, faults, checks, sweep } = case;
+    let Case { text, process, logs, other_hosts, general, faults, checks, sweep } = case;
     let text = &format!("DEFECT={has_defect}; {text}; exec sleep 1d");
     let state = if process.contains("expected") { "" } else { "expected_final_state: running" };
     let (process, rest) =
         (&format!("{process} {state}"), &format!("faults: [{faults}]\nchecks: [{checks}]"));
+    let host = &format!("logs: [{logs}]");
     let scenario = Script { text, process, host, other_hosts, general, rest }.scenario();
     let bench = Bench::default();
     bench.write("answer", "right");

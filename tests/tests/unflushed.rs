@@ -117,6 +117,36 @@ fn a_line_in_glibcs_buffer_is_undecided() {
 }
 
 #[test]
+fn a_line_in_another_buffer_is_found_by_a_control_with_a_terminal() {
+    let bench = Bench::default();
+    bench.write("app.c", PRINTER);
+    execute(
+        Command::new("musl-gcc")
+            .args(["-static", "-o", "musl", "app.c"])
+            .current_dir(bench.path("")),
+    )
+    .expect(0);
+    let perl = |script: &str| format!("perl -e '$bad = qq(the index is corrupt\\n); {script}'");
+    let (holds, kill) = (perl("print $bad; sleep 99"), "{ do: kill, at: 2s, for: 1s }");
+    let cases = [
+        (holds.clone(), "", ASKS),
+        (format!("{holds} | cat"), "", ASKS),
+        (format!("{holds} > log"), "", ASKS),
+        (format!("{holds} > data"), "", PASSES),
+        (format!("[ -e old ] || {{ : > old; {holds}; }}"), kill, ASKS),
+        (perl("print qq(up\\n); STDOUT->flush; sleep 2; print $bad; sleep 99"), "", ASKS),
+        (perl("print qq(fine\\n); sleep 99; print $bad"), "", PASSES),
+        (perl("print $bad"), "", FAILS),
+        ("/scenario/musl up 'the index is corrupt'".into(), "", ASKS),
+        ("/scenario/musl up 'the index is correct'".into(), "", PASSES),
+    ];
+    check(cases.map(|(command, fault, expected)| {
+        let found = signature(&bench, &command, fault);
+        (command, found, expected.into())
+    }));
+}
+
+#[test]
 fn a_run_with_such_a_line_has_one_digest() {
     let bench = Bench::default();
     bench.write("app.py", format!("{HEAD}for n in range(3000): print(n, time.time()); time.sleep(0.001)\nprint(bad); time.sleep(99)"));

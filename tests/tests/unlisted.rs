@@ -292,6 +292,8 @@ fn an_error_that_a_script_discards_excuses_no_end() {
             (&format!("{server} 2> /dev/null || exit 1"), ""),
             (&format!("{} 2> /dev/null || exit 1", server.replace("listen S, 1;", "")), asks),
             ("exec bash -c 'echo x > f && sleep 99; exit 1' 2> /dev/null", ""),
+            ("echo x 2> /dev/shm/errors > f && sleep 99; exit 1", asks),
+            ("exec 2> /dev/shm/errors; echo x > f && sleep 99; exit 1", ""),
         ],
     );
 }

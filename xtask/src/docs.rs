@@ -103,7 +103,7 @@ carriage return, `\\n` and `#012` count as line breaks.
             Reading::Outermost => {
                 "its exception is an error of the system, or [the thread goes on](verdicts.md#reports)"
             }
-            Reading::Doubtful => "(it is always undecided)",
+            Reading::Doubtful => "(it is always in doubt)",
             Reading::Alone | Reading::WithMessage | Reading::Heading => "",
         };
         let pattern = kind.pattern.replace('|', "\\|");

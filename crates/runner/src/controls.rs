@@ -34,7 +34,9 @@ pub fn blame_control(mut error: Error) -> Error {
 
 pub fn may_be_needed_for(host: &HostSummary) -> bool {
     let is_recovering = |&place| Service::of(host, place).open_recovery(Instant::NEVER).is_some();
-    times_of_giving_up(host).next().is_some() || host.states.keys().any(is_recovering)
+    times_of_giving_up(host).next().is_some()
+        || !host.holding_programs.is_empty()
+        || host.states.keys().any(is_recovering)
 }
 
 fn times_of_giving_up(host: &HostSummary) -> impl Iterator<Item = Instant> {

@@ -34,6 +34,10 @@ pub fn judge(
     findings.extend(crate::recoveries::judge(world, hosts, &run_end, simulate)?);
     let taken = take_measures(evidence, run_end.at)?;
     findings.extend(make_checks(evidence, &run_end, &taken, lists_checkers_inputs, &mut verdict)?);
+    if !run_end.is_interrupted {
+        let doubts = checks::buffers::doubts(evidence, run_end.at, write_out, simulate)?;
+        findings.extend(doubts.into_iter().map(|doubt| Finding::new(doubt, Symptom::Defect)));
+    }
     verdict.measures = taken.into_iter().map(|one| one.measured).collect();
     findings.extend(crate::test_commands::judge(evidence, &run_end, &mut verdict)?);
     for Finding { failure, .. } in &mut findings {

@@ -39,7 +39,7 @@ pub enum Reading {
     /// as an [`Ending`](Self::Ending) if the main thread wrote it, and is left waiting for the others.
     Outermost,
     /// It says that an exception has ended a thread, as [`Exit`](Self::Exit) does. But the table lacks that runtime's
-    /// errors of the system, so the report is always undecided.
+    /// errors of the system, so the report is always in doubt.
     Doubtful,
 }
 

@@ -1,4 +1,4 @@
 gravity: 2
 kind: false pass
-summary: "An error of the disk that a script ignores excuses its silent exit within a second, also if descriptor 2 led to a file that `logs` doesn't list."
-no_fix: "A correct script that gives up with `|| exit 1` makes the same calls. So do nginx and MariaDB, which open their logs as descriptor 2."
+summary: "An error of the disk that a script ignores excuses its silent exit within a second, if the shell has named that error on its standard error."
+no_fix: "A correct script that gives up with `|| exit 1` makes the same calls."

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A script sends a failed write's error to a file, ignores it, and exits for another reason without a word.
+# A script lets a failed write's error go to its standard error, ignores it, and exits for another reason without a word.
 # One that ends with `|| exit 1` makes the same calls, and is right. See journal/bugs/discarded-error-excuses-exit.md.
 tidelock=$(realpath "$1") && work=$(mktemp -d) || exit 2
 trap 'rm -rf "$work"' EXIT
@@ -7,7 +7,8 @@ mkdir "$work/scenario" && cd "$work" || exit 2
 export XDG_CACHE_HOME=$work/cache
 cat > scenario/server.sh <<'END'
 [ "$(date +%S)" = 00 ] || exec sleep 99
-echo x 2> "$1" > data
+[ -z "$1" ] || exec 2> "$1"
+echo x > data
 [ -e data ] || exit 1
 exec sleep 99
 END
@@ -21,7 +22,7 @@ END
     echo $?
 }
 [ "$(status control /dev/null)" = 1 ] || { echo "the control doesn't fail"; exit 2; }
-case $(status logged /dev/shm/errors) in
+case $(status heard) in
     0) echo "the run passes"; exit 1 ;;
     1) exit 0 ;;
     *) exit 2 ;;

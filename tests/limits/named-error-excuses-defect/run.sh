@@ -1,5 +1,5 @@
 #!/bin/bash
-# A server ignores a failed write, and later exits because that record is missing. Its message has the stale `errno`.
+# A server ignores a failed write, and soon exits because that record is missing. Its message has the stale `errno`.
 # One that confirms records only after that look makes the same calls, and is right. See journal/bugs/mishandled-error-excused.md.
 tidelock=$(realpath "$1") && work=$(mktemp -d) || exit 2
 trap 'rm -rf "$work"' EXIT
@@ -10,7 +10,7 @@ open F, ">data";
 for ($records = 1; ; $records++) {
     syswrite F, "x" x 4096;
     $error = $ARGV[0] eq "named" ? ": $!" : "";
-    select undef, undef, undef, 0.3;
+    select undef, undef, undef, 0.05;
     warn("fatal: a record is missing$error\n"), exit 1 if (-s "data") < $records * 4096;
 }
 END

@@ -96,6 +96,10 @@ impl Library {
         true
     }
 
+    pub fn is_found(self, space: &AddressSpace) -> bool {
+        space.stdout[self as usize].address.is_some()
+    }
+
     /// A `FILE` is static data, and Python's objects are on a heap.
     fn may_lie_in(self, mapping: &Mapping) -> bool {
         mapping.protection.contains(Protection::WRITE)

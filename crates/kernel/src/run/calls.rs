@@ -171,7 +171,7 @@ impl Kernel {
         }
         // Whether a clock read comes here depends on the horizon.
         if self.plan.has_forbidden_lines && !is_clock_read(syscall) {
-            crate::supervisor::note_unflushed_text(self, syscall.number, call.arguments[0] as u32);
+            crate::supervisor::note_unflushed_text(self, syscall.number, &call.arguments);
         }
         (syscall.run)(self, &call.arguments)
     }

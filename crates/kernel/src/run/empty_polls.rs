@@ -149,7 +149,7 @@ impl Kernel {
         let EmptyPoll { number, result, hash, vain, .. } = self.empty_polls.known[place];
         let is_repeat = core::mem::replace(&mut self.empty_polls.next, place + 1) == place + 1;
         if self.plan.has_forbidden_lines {
-            crate::supervisor::note_unflushed_text(self, number, call.arguments[0] as u32);
+            crate::supervisor::note_unflushed_text(self, number, &call.arguments);
         }
         let caller = (self.pid(), tid);
         self.recorder.record_poll(self.now, is_repeat, || call.record(caller, result, hash, &[]));

@@ -2,7 +2,8 @@
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::{
-    FIOASYNC, FIOCLEX, FIOGETOWN, FIONBIO, FIONCLEX, FIOSETOWN, SIOCGPGRP, SIOCSPGRP,
+    FIOASYNC, FIOCLEX, FIOGETOWN, FIONBIO, FIONCLEX, FIOSETOWN, SIOCGPGRP, SIOCSPGRP, TCGETS,
+    TIOCGWINSZ,
 };
 
 use crate::file::owner::Recipient;
@@ -217,6 +218,12 @@ fn set_recipient(kernel: &mut Kernel, file: FileId, [kind, id]: [u32; 2]) -> Res
     Ok(())
 }
 
+fn has_terminal(kernel: &Kernel) -> bool {
+    let caller = kernel.tasks.process(kernel.pid());
+    let mut programs = kernel.plan.terminal_programs.iter();
+    caller.is_some_and(|caller| programs.any(|program| **program == *caller.program))
+}
+
 fn ioctl(kernel: &mut Kernel, fd: Fd, request: u32, argument: u64) -> SyscallResult {
     let file = kernel.usable_file(fd)?;
     let (object, number) = (kernel.files[file].object.clone(), UserPtr::<i32>::new(argument));
@@ -229,6 +236,8 @@ fn ioctl(kernel: &mut Kernel, fd: Fd, request: u32, argument: u64) -> SyscallRes
                 (kernel.files[file].flags & !flag, kernel.user.read(number)? != 0);
             set_flags(kernel, fd, file, if is_on { others | flag } else { others })
         }
+        // Whoever only asks whether it is a terminal reads nothing of the answer.
+        TCGETS | TIOCGWINSZ if fd == Fd(1) && has_terminal(kernel) => Ok(0),
         FIOSETOWN | SIOCSPGRP if is_socket() => {
             control_owner(kernel, file, F_SETOWN, kernel.user.read(number)? as u64)
         }

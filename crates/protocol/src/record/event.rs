@@ -331,6 +331,12 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         headers: &'a [u8],
     },
+    /// A process that has asked whether its stdout is a terminal ends without an exit, and may not have flushed its lines.
+    /// Only a host with a `must_not_print` records this.
+    MayHoldOutput {
+        process: u32,
+        program: &'a str,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -111,6 +111,8 @@ pub struct HostPlan {
     pub sysctls: Vec<(String, String)>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
+    /// Only in a control: the programs to which their stdout seems to be a terminal, so that they flush each line.
+    pub terminal_programs: Vec<String>,
     /// From when a strike begins only if it is set for a time, or ends an earlier one.
     pub calm_from: Option<Instant>,
     /// Whether a checker is to see its files.

@@ -1,6 +1,7 @@
 //! The scenario's `checks`, judged on a complete trace.
 
 pub mod assertions;
+pub mod buffers;
 pub mod catalog;
 pub mod checker;
 pub mod containers;
@@ -42,6 +43,7 @@ const SDK_CLAIM: &str = "the SDK writes something for check";
 const CATALOG_CLAIM: &str = "the check has a `must_reach`, since no assertion can be read from";
 const LOG_CLAIM: &str = "a program writes to the log";
 const UNFLUSHED: &str = "the line never left its buffer. Have the program flush its lines, as `python3 -u` and `stdbuf -oL` do";
+const COPIED: &str = "its output has such a line, but a log had one before, so that may be a copy. Have the pattern match only new lines";
 /// Until then all seeds make the same run.
 pub const FORK_CLAIM: &str = "the run lasts until its fork";
 
@@ -156,6 +158,12 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
                     evidence.patterns.first_printed(host, pattern, *from).is_none_or(|at| at > by);
                 let since =
                     if *from > Instant::ZERO { format!(" since {from}") } else { String::new() };
+                if !is_late && evidence.patterns.may_be_copy(host, pattern, *from..=by) {
+                    let problem = format!(
+                        "no line of a log matched `{pattern}`{since}\n  that could not be decided: {COPIED}"
+                    );
+                    verdict.failures.push(failure(Some(host), Some(by), problem).undecided());
+                }
                 is_late.then(|| (by, format!("no line matched `{pattern}`{since}")))
             }
             Requirement::MustNotPrint { pattern } => {

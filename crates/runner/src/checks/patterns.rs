@@ -1,7 +1,8 @@
 //! Judges all of a host's `must_print` and `must_not_print` checks in one pass over its lines.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use regex::bytes::{RegexSet, RegexSetBuilder};
 use tidelock_protocol::record::{Event, Stream};
@@ -26,6 +27,10 @@ pub struct Sighting {
 struct Printed {
     /// By the text of the pattern, and the time from which its lines count.
     sightings: BTreeMap<(String, Instant), Sighting>,
+    /// Those keys whose pattern a log had matched before that time. Any other stream may only be showing that line again.
+    logged_early: BTreeSet<(String, Instant)>,
+    /// By the same keys, when a log first matched from that time on.
+    logged: BTreeMap<(String, Instant), Instant>,
     /// When it first printed a line that was too long to be kept whole.
     first_cut_line: Option<Instant>,
 }
@@ -72,7 +77,8 @@ impl Patterns {
             }
         };
         lines::for_each_reading(records(), note, |line| {
-            printed.add(line.at, &line.text, set, &patterns);
+            let is_logged = line.source.is_none_or(|source| source.stream == Stream::Log);
+            printed.add((line.at, is_logged), &line.text, set, &patterns);
             if let Some(source) =
                 line.source.filter(|source| !line.has_newline && source.stream != Stream::Stderr)
             {
@@ -84,7 +90,7 @@ impl Patterns {
             let text = [beginnings.remove(&process).unwrap_or_default(), text].concat();
             for line in text.strip_suffix(b"\n").unwrap_or(&text).split(|&byte| byte == b'\n') {
                 for reading in other_readings(line).iter().map(Vec::as_slice).chain([line]) {
-                    unflushed.add(since, reading, set, &patterns);
+                    unflushed.add((since, false), reading, set, &patterns);
                 }
             }
         }
@@ -96,6 +102,18 @@ impl Patterns {
     /// When `host` first printed a whole line that matches, `from` that time on.
     pub fn first_printed(&self, host: HostId, pattern: &Pattern, from: Instant) -> Option<Instant> {
         Some(self.hosts[&host].sighting(pattern, from)?.at)
+    }
+
+    /// Whether all that `host` has printed `during` that time, and that matches, may be the copy of a log's older line.
+    pub fn may_be_copy(
+        &self,
+        host: HostId,
+        pattern: &Pattern,
+        during: RangeInclusive<Instant>,
+    ) -> bool {
+        let (printed, key) = (&self.hosts[&host], (pattern.as_str().into(), *during.start()));
+        printed.logged_early.contains(&key)
+            && printed.logged.get(&key).is_none_or(|at| at > during.end())
     }
 
     /// The first thing that `must_not_print` has against `host`.
@@ -121,7 +139,13 @@ impl Printed {
 
     /// No class of Unicode's, not even `.`, takes a byte that isn't UTF-8. So a line with such bytes is tried
     /// with U+FFFD for them too.
-    fn add(&mut self, at: Instant, text: &[u8], set: &RegexSet, patterns: &[(&Pattern, Instant)]) {
+    fn add(
+        &mut self,
+        (at, is_logged): (Instant, bool),
+        text: &[u8],
+        set: &RegexSet,
+        patterns: &[(&Pattern, Instant)],
+    ) {
         if lines::is_cut(text) {
             self.first_cut_line.get_or_insert(at);
             return;
@@ -131,9 +155,16 @@ impl Printed {
         let repaired = matches!(repaired, Cow::Owned(_)).then_some(repaired.as_bytes());
         for line in [text].into_iter().chain(repaired).filter(|line| set.is_match(line)) {
             for (pattern, from) in set.matches(line).into_iter().map(|place| patterns[place]) {
+                let key = || (pattern.as_str().into(), from);
+                if is_logged && at < from {
+                    self.logged_early.insert(key());
+                } else if is_logged && from > Instant::ZERO {
+                    let first = self.logged.entry(key()).or_insert(at);
+                    *first = at.min(*first);
+                }
                 if from <= at && self.sighting(pattern, from).is_none_or(|seen| at < seen.at) {
                     let sighting = Sighting { at, offence: offence(line, pattern) };
-                    self.sightings.insert((pattern.as_str().into(), from), sighting);
+                    self.sightings.insert(key(), sighting);
                 }
             }
         }

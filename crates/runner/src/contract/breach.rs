@@ -38,6 +38,8 @@ pub enum Objection<'a> {
     NotAllowed,
     /// It followed an error of the disk, which its fatal message doesn't name.
     ErrorUnnamed,
+    /// It went on after an error of the disk, and named that only later.
+    ErrorNamedLate,
     /// It has named an error of the disk, and then written another to a file that may be a log.
     ErrorOverruled,
     /// It followed an error of the disk, but is the same in the control, which has this fatal line and this evidence.
@@ -182,7 +184,7 @@ fn describe_end(
         Role::Leader { planned, may_have_launched, .. } => {
             planned.expected == Status::Running && !may_have_launched
         }
-        Role::Descendant { doubt, .. } => doubt != Some(Doubt::Collected),
+        Role::Descendant { .. } => !bad.ending.is_collected(),
         Role::Command(_) | Role::Child => false,
     };
     let source_line = source_place.map(|place| excerpt(&place.to_string()));
@@ -198,6 +200,9 @@ fn describe_end(
     }
     // A process that dies with a report has failed, whoever it was.
     let doubt = match role {
+        _ if matches!(bad.objection, Objection::ErrorNamedLate) => {
+            Some("it named that error late, so it may be giving up, or may have mishandled it")
+        }
         Role::Leader { may_have_launched: true, .. } => Some(
             "it may have put its server in the background, or have left only a helper or a worker",
         ),
@@ -231,6 +236,9 @@ fn explain(doubt: Doubt) -> &'static str {
         Doubt::SignalledHolder => "it held the port of `ready`, but may be answering a signal",
         Doubt::Server => "it had listened or written the line of `ready`, so it may be the server",
         Doubt::Uncollected => "no parent collected that status",
+        Doubt::NeverSucceeded => {
+            "its parent went on, but it had printed something, and that program never succeeded"
+        }
         Doubt::Collected => "its parent collected that status, and `strict_children` is set",
     }
 }
@@ -257,6 +265,7 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         _ if end.breaks_budget => "; it has broken its `memory_limit`",
         Objection::NotAllowed => "",
         Objection::ErrorUnnamed => "; it had met an error of the disk, but didn't name that",
+        Objection::ErrorNamedLate => "; it went on after an error of the disk",
         Objection::ErrorOverruled => {
             "; it had named an error of the disk, but then wrote of another"
         }

@@ -11,6 +11,7 @@ use tidelock_trace::HostSummary;
 use tidelock_trace::summary::{Command, Descendant, End, Excuse};
 
 use super::judgement::{self, Doubt, Facts, Judgement, Ruling, Terms};
+use super::tries::Tries;
 use super::{Contract, background};
 use crate::cause;
 use crate::service::Service;
@@ -65,7 +66,7 @@ pub struct Ends<'a> {
 }
 
 impl<'a> Ends<'a> {
-    pub fn of(contract: &Contract<'a>, summary: &'a HostSummary) -> Self {
+    pub fn of(contract: &Contract<'a>, summary: &'a HostSummary, tries: &Tries) -> Self {
         let places = 0..contract.plan.processes.len() as u32;
         let services = Vec::from_iter(places.map(|place| Service::of(summary, place)));
         let mut endings = leaders(contract, summary, &services);
@@ -90,6 +91,9 @@ impl<'a> Ends<'a> {
             let doubt = match judgement.ruling {
                 Ruling::Fails => None,
                 Ruling::Undecided(doubt) => Some(doubt),
+                Ruling::Dropped if tries.has_failed_in_vain(judgement.subject) => {
+                    Some(Doubt::NeverSucceeded)
+                }
                 Ruling::Allowed(_) | Ruling::Dropped => {
                     passed.push(judgement);
                     continue;
@@ -191,6 +195,16 @@ impl Ending<'_> {
         planned.expects(*status)
             && (status.is_crash() || matches!(status, Status::Exited(1..)))
             && planned.shutdown.is_none_or(|shutdown| *at < shutdown.at)
+    }
+
+    /// Whether it is in question though its parent has collected the status, and has gone on.
+    pub fn is_collected(&self) -> bool {
+        self.has_never_succeeded()
+            || matches!(self.role, Role::Descendant { doubt: Some(Doubt::Collected), .. })
+    }
+
+    pub fn has_never_succeeded(&self) -> bool {
+        matches!(self.role, Role::Descendant { doubt: Some(Doubt::NeverSucceeded), .. })
     }
 
     pub fn follows_disk_error(&self) -> bool {

@@ -9,6 +9,7 @@ mod evidence;
 mod jobs;
 mod judgement;
 mod tools;
+mod tries;
 mod unlisted;
 mod words;
 
@@ -25,6 +26,7 @@ use self::breach::{BadEnd, BadReport, Objection};
 use self::ends::{Ending, Ends, Owners, Role};
 pub use self::jobs::Jobs;
 use self::judgement::Judgement;
+use self::tries::Tries;
 use self::unlisted::Unlisted;
 use crate::controls::SoundDisk;
 use crate::evidence::Evidence;
@@ -82,6 +84,15 @@ impl Contract<'_> {
         let mut open = Vec::from_iter(conduct.endings.iter().copied().filter(Ending::is_judged));
         open.retain(|ending| !is_permitted(&|entry| conduct.is_permitted_by(entry, ending, false)));
         open.retain(|ending| !self.jobs.excuse(ending));
+        // A report already says what is wrong with that program, or is allowed.
+        open.retain(|ending| {
+            let reports = &conduct.transcript.reports;
+            !ending.has_never_succeeded()
+                || !reports.iter().any(|report| {
+                    report.planned == ending.place
+                        && (ending.end.last_second..=ending.end.at).contains(&report.at)
+                })
+        });
         let unprovoked = self.first_unprovoked(&conduct, &open, sound_disk)?;
         let gives_up = |ending: &Ending<'_>| {
             let is_it = |it: &Unprovoked<'_>| (it.id, it.end) == (ending.id, ending.end);
@@ -94,17 +105,21 @@ impl Contract<'_> {
             let last_words = conduct.transcript.last_words(ending.id, ending.end);
             let is_named = gives_up(&ending) && conduct.names_its_error(&ending);
             let overruling = is_named.then(|| conduct.overruling_file(&ending)).flatten();
+            let is_late = is_named && conduct.names_its_error_late(&ending);
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
                 (true, false) => {
                     let control = unprovoked.as_ref().expect("only that end doesn't give up");
                     Objection::Unprovoked(control.fatal_line.as_deref(), &control.evidence)
                 }
-                _ if ending.end.is_bus_error || is_named && overruling.is_none() => continue,
+                _ if ending.end.is_bus_error || is_named && !is_late && overruling.is_none() => {
+                    continue;
+                }
                 _ if is_permitted(&|entry| conduct.is_permitted_by(entry, &ending, true)) => {
                     continue;
                 }
                 _ if ending.sees_no_room() || ending.refuses_to_start() => continue,
+                _ if is_late && overruling.is_none() => Objection::ErrorNamedLate,
                 _ if is_named => Objection::ErrorOverruled,
                 _ => Objection::ErrorUnnamed,
             };
@@ -126,7 +141,12 @@ impl Contract<'_> {
 
     fn conduct<'a>(&'a self, draft: &'a Draft) -> Result<Conduct<'a>> {
         let summary = &draft.hosts[self.host.index()];
-        let Ends { endings, owners, passed } = Ends::of(self, summary);
+        let tries = if summary.descendants.iter().any(|process| process.collection.is_some()) {
+            Tries::read(draft.streams()?.records(self.host, &self.plan.name))?
+        } else {
+            Tries::default()
+        };
+        let Ends { endings, owners, passed } = Ends::of(self, summary, &tries);
         let passers = owners.values().flatten().map(|owner| (owner.end.at, owner.id));
         let judged = endings.iter().filter(|ending| ending.is_judged());
         let wanted = judged.map(|ending| (ending.end.at, ending.id)).chain(passers);

@@ -4,6 +4,7 @@
 
 use tidelock_protocol::lower::split_image;
 use tidelock_protocol::record::Status;
+use tidelock_scenario::ORDER_COMMAND;
 use tidelock_trace::summary::{Descendant, Installed};
 
 /// Their status 1 says that they have found nothing.
@@ -13,6 +14,7 @@ const SEARCHERS: [&str; 10] =
 const FILTERS: [&str; 11] =
     ["cat", "cmp", "cut", "diff", "find", "head", "ps", "seq", "tail", "tr", "yes"];
 const SHELLS: [&str; 5] = ["bash", "busybox", "dash", "sh", "zsh"];
+const INTERPRETERS: [&str; 6] = ["java", "node", "perl", "php", "python", "ruby"];
 const TOOL_FOLDERS: [&str; 4] = ["/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/"];
 /// Where a link in one of those may lead.
 const LIBRARY_FOLDERS: [&str; 3] = ["/lib/", "/usr/lib/", "/usr/libexec/"];
@@ -56,6 +58,16 @@ impl BuiltIn {
             Self::ReaderGone => "a filter's SIGPIPE, which is built in",
         }
     }
+}
+
+/// Whether the program at `path` is one of the system's that runs no code of the user's. Scripts often let those fail.
+pub fn is_systems_tool(path: &str) -> bool {
+    path == ORDER_COMMAND
+        || name_in_tool_folder(path).is_some_and(|name| {
+            let name =
+                name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '.');
+            name == "busybox" || !SHELLS.contains(&name) && !INTERPRETERS.contains(&name)
+        })
 }
 
 fn runs_any(process: &Descendant, tools: &[&str]) -> bool {

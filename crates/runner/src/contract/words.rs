@@ -44,6 +44,18 @@ impl<'a> Conduct<'a> {
         self.names_its_error_with(ending, None)
     }
 
+    /// Whether its service was silent for a while after its latest error of the disk, and named that only then. It has
+    /// gone on meanwhile, so it may be ending for what it then did with the error.
+    pub(super) fn names_its_error_late(&self, ending: &Ending<'_>) -> bool {
+        let is_prompt = |&Ending { id, place, end, .. }: &Ending<'_>| {
+            let Some(giving_up) = end.giving_up else { return true };
+            let due = giving_up.error.at + cause::LAST_MOMENT + self.transcript.held_up(id, end);
+            let mut words = self.transcript.last_words(id, end).iter();
+            words.any(|said| said.at <= due && self.names_error(&said.text, place, end.at))
+        };
+        !is_prompt(ending) && !self.descendants_that_gave_up(ending).any(is_prompt)
+    }
+
     /// The unlisted file with an alarm that would leave the error of the disk unnamed, if `logs` listed it.
     pub(super) fn overruling_file(&self, ending: &Ending<'_>) -> Option<&str> {
         let count_alarms = |file| {
@@ -155,9 +167,10 @@ impl<'a> Conduct<'a> {
                                 || self.logs_error_with(report, ending, file))
                     })
             };
-            let follows_disk_error = next_ends
-                .clone()
-                .any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
+            let follows_disk_error = next_ends.clone().any(|end| {
+                gives_up(end)
+                    && (end.is_judged() && !end.is_collected() || end.id == report.process)
+            });
             // A report's own file may account for it. Any other would have to be listed.
             let own = report.unlisted.as_deref();
             let others = next_ends.clone().filter(|end| end.follows_disk_error());

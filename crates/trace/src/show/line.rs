@@ -156,6 +156,9 @@ impl Line<'_> {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it never flushes \"{quoted}\" ---")
             }
+            Event::MayHoldOutput { process, .. } => {
+                write!(f, "[{process}] --- it may not have flushed its stdout ---")
+            }
             Event::Said { process, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it has just written \"{quoted}\" ---")

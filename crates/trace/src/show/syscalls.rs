@@ -255,6 +255,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::NeverWoken { .. }
             | Event::Said { .. }
             | Event::Unflushed { .. }
+            | Event::MayHoldOutput { .. }
             | Event::Scraped { .. }
             | Event::LogUnopened { .. }
             | Event::Shared { .. }

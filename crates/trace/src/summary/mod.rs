@@ -73,6 +73,8 @@ pub struct HostSummary {
     pub unfinished: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
+    /// The programs that may have left lines in a buffer that could not be read.
+    pub holding_programs: BTreeSet<String>,
     /// Each has its time, the place of a shared file in the host's plan, and a path in that.
     pub shared_uses: Vec<(Instant, u32, Vec<u8>, SharedUse)>,
     /// When its disk first had no room.
@@ -349,6 +351,9 @@ impl HostSummary {
                 self.shared_uses.push((at, place, path.into(), usage))
             }
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
+            Event::MayHoldOutput { program, .. } => {
+                _ = self.holding_programs.insert(program.into())
+            }
             Event::Spinning { process, thread, number } => {
                 let is_new = self.spinners.iter().all(|known| known.thread != thread);
                 if is_new && self.spinners.len() < MAX_NOTES {

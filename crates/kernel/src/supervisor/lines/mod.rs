@@ -6,6 +6,7 @@
 //! language or a logger. Text that was never written is [read from its buffer](unflushed).
 
 mod cutter;
+mod holders;
 mod matcher;
 mod passage;
 mod quotations;
@@ -47,6 +48,7 @@ pub struct Lines {
     /// The processes of which the trace says that they have written a stray line of a history.
     strays: BTreeSet<Pid>,
     unflushed: unflushed::Unflushed,
+    holders: holders::Holders,
 }
 
 /// The caller has written `bytes` to the `stream` that the trace files under `process`.
@@ -148,6 +150,7 @@ pub fn on_abandoned_line(kernel: &mut Kernel, process: Pid) {
 pub fn on_exec(kernel: &mut Kernel) {
     let process = kernel.pid();
     end_callers_lines(kernel);
+    holders::forget_caller(kernel);
     let own = (process, 0)..=(process, u64::MAX);
     kernel.supervisor.lines.fingerprints.extract_if(own, |_| true).for_each(drop);
 }
@@ -183,6 +186,7 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     if kernel.plan.has_forbidden_lines {
         unflushed::update(kernel);
         unflushed::record(kernel, |(other, _)| other == process);
+        holders::on_end(kernel, status);
     }
     let is_child = kernel.process().guardian() != Pid::INIT;
     let (service, plan) = service::view(kernel, place);
@@ -201,6 +205,7 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
 pub fn end_all_lines(kernel: &mut Kernel) {
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
     unflushed::record(kernel, |_| true);
+    holders::record(kernel, |_| true);
     for process in core::mem::take(&mut kernel.supervisor.lines.authors) {
         record_vain_wait(kernel, process);
     }
@@ -208,8 +213,10 @@ pub fn end_all_lines(kernel: &mut Kernel) {
 
 /// Records what the service has written since its last second `began`, and the trace still lacks.
 fn record_words(kernel: &mut Kernel, place: u32, began: Instant) {
-    let reader = kernel.supervisor.lines.reader.as_mut();
-    let words = reader.map(|reader| reader.take_last_words(place, began));
+    let stderr = kernel.process().descriptors.get(Fd(2)).ok();
+    let stderr = stderr.and_then(|open| Some(kernel.files[open.file].dentry.as_ref()?.number));
+    let (ending, reader) = (kernel.pid(), kernel.supervisor.lines.reader.as_mut());
+    let words = reader.map(|reader| reader.take_last_words(place, began, (ending, stderr)));
     for Words { at: since, writer: Pid(process), text, unlisted } in words.unwrap_or_default() {
         kernel.record_event(Event::Said { process, since, bytes: &text, unlisted: &unlisted });
     }

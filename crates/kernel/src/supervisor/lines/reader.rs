@@ -84,6 +84,8 @@ struct Flow {
     source: Source,
     /// The path of its file, if that is [unlisted](Source::is_unlisted), and else empty.
     unlisted: Rc<[u8]>,
+    /// The same for a file that would be unlisted, if it weren't its writer's standard error.
+    stderr_file: Rc<[u8]>,
     cutter: Cutter,
     wide: WideLines,
     /// The text of those.
@@ -131,6 +133,14 @@ impl Source {
     /// Whether it is a file that is neither in `logs` nor its writer's standard error, and so may hold data.
     pub fn is_unlisted(self) -> bool {
         matches!(self, Self::Untraced(_, Destination::File { is_log: false, is_stderr: false, .. }))
+    }
+
+    /// Returns the writer and the number of a file that counts only as that writer's standard error.
+    fn stderr_file(self) -> Option<(Pid, u64)> {
+        let Self::Untraced(writer, Destination::File { number, is_log, is_stderr }) = self else {
+            return None;
+        };
+        (is_stderr && !is_log).then_some((writer, number))
     }
 
     fn is_discarded(self) -> bool {
@@ -272,8 +282,14 @@ impl Reader {
         self.matcher.end_processes(is_over);
     }
 
-    /// What the processes of `service` have written `since` then and the trace lacks, in order of time.
-    pub fn take_last_words(&mut self, service: u32, since: Instant) -> Vec<Words> {
+    /// What the processes of `service` have written `since` then and the trace lacks, in order of time. The process
+    /// that is `ending` has the file `stderr` as its standard error. One that it had only for a while is unlisted.
+    pub fn take_last_words(
+        &mut self,
+        service: u32,
+        since: Instant,
+        (ending, stderr): (Pid, Option<u64>),
+    ) -> Vec<Words> {
         let own = self.streams.iter_mut().filter(|(source, flow)| {
             source.has_last_words() && flow.latest.service == service && since <= flow.latest.at
         });
@@ -285,7 +301,11 @@ impl Reader {
         for alike in own.chunk_by_mut(|first, second| kind(first.0) == kind(second.0)) {
             for (source, flow) in alike.iter_mut().take(MAX_LAST_STREAMS) {
                 let discarded = source.is_discarded().then(|| DISCARDED.as_bytes().into());
-                let unlisted = discarded.unwrap_or_else(|| flow.unlisted.clone());
+                let former = source
+                    .stderr_file()
+                    .filter(|&(writer, file)| writer == ending && Some(file) != stderr);
+                let former = former.map(|_| flow.stderr_file.clone());
+                let unlisted = discarded.or(former).unwrap_or_else(|| flow.unlisted.clone());
                 for (at, text) in flow.take_last_words(since) {
                     words.push(Words {
                         at,
@@ -306,6 +326,7 @@ impl Flow {
         Self {
             source,
             unlisted: if source.is_unlisted() { path().into() } else { Rc::default() },
+            stderr_file: if source.stderr_file().is_some() { path().into() } else { Rc::default() },
             cutter: Cutter::new(source.max_line_bytes()),
             wide: WideLines::default(),
             decoded: Cutter::new(source.max_line_bytes()),

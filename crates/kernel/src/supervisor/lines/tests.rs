@@ -57,7 +57,11 @@ fn read<'a>(
     });
     (
         findings.collect(),
-        reader.take_last_words(0, WRITER.at).into_iter().flat_map(|run| run.text).collect(),
+        reader
+            .take_last_words(0, WRITER.at, (WRITER.process, None))
+            .into_iter()
+            .flat_map(|run| run.text)
+            .collect(),
     )
 }
 

@@ -15,10 +15,13 @@ const MAX_RECORD_BYTES: usize = 32 << 10;
 /// For each process and buffer, the text and when it last grew.
 pub type Unflushed = BTreeMap<(Pid, Library), (Vec<u8>, Instant)>;
 
-/// The caller is about to make the call with this `number`, whose first argument may be the descriptor `fd`.
+/// The caller is about to make the call with this `number`. Its first argument may be a descriptor.
 #[inline(never)]
-pub fn before_call(kernel: &mut Kernel, number: Sysno, fd: u32) {
-    let process = kernel.pid();
+pub fn before_call(kernel: &mut Kernel, number: Sysno, arguments: &[u64; 6]) {
+    let (process, fd) = (kernel.pid(), arguments[0] as u32);
+    if fd == 1 {
+        super::holders::before_call_on_stdout(kernel, number, arguments);
+    }
     // glibc asks what stdout is when it first prints, and Python makes its stderr right after its stdout.
     let newcomer = match (number, fd) {
         (Sysno::fstat | Sysno::newfstatat | Sysno::statx, 1) => Some(Library::Glibc),
@@ -30,6 +33,10 @@ pub fn before_call(kernel: &mut Kernel, number: Sysno, fd: u32) {
     {
         // That text was left by the process's previous program.
         record(kernel, |key| key == (process, library));
+        // Any program of glibc's has that buffer, whether it uses it or not.
+        if library == Library::CPython && library.is_found(kernel.spaces.memory_here()) {
+            super::holders::forget_caller(kernel);
+        }
     }
     if (number, fd) == (Sysno::write, 1) {
         for library in
@@ -49,6 +56,7 @@ pub fn update(kernel: &mut Kernel) {
         if !may_be_heard(kernel) {
             continue;
         }
+        super::holders::forget_caller(kernel);
         let key = (kernel.pid(), library);
         let (text, since) = kernel.supervisor.lines.unflushed.entry(key).or_default();
         match news {
@@ -60,7 +68,7 @@ pub fn update(kernel: &mut Kernel) {
 }
 
 /// Whether the caller's stdout is an output, a log, or a pipe that may lead to one.
-fn may_be_heard(kernel: &mut Kernel) -> bool {
+pub fn may_be_heard(kernel: &mut Kernel) -> bool {
     let Ok(stdout) = kernel.process().descriptors.get(Fd(1)) else { return false };
     let open = &kernel.files[stdout.file];
     let is_log =

@@ -46,6 +46,8 @@ pub enum Doubt {
     SignalledHolder,
     Server,
     Uncollected,
+    /// Its parent collected it, but nothing shows that it was only a test or a first try.
+    NeverSucceeded,
     /// Only `strict_children` asks.
     Collected,
 }

@@ -75,14 +75,14 @@ fn screening_finds_the_same_failures_and_finishes_no_pass() {
 #[test]
 fn what_only_a_pack_does_is_never_a_result() {
     let sweep = "sweep s.yaml --seeds 1..3 --jobs 1 --store store";
-    let passes_packed = lodgers(&[(99, "rest"), (1, "peek")]);
+    let passes_packed = lodgers(&[(1, "rest"), (1, "peek"), (98, "rest")]);
     let unchecked = format!("{sweep} --screen --rerun-percent 0");
     passes_packed.tidelock(&unchecked).expect(0).says("3 screened");
     passes_packed.tidelock(sweep).expect(1).says("3 failed").says("SIGSEGV");
     let checked = passes_packed.tidelock(&format!("{sweep}2 --screen")).expect(1);
     checked.says("screening stops").says("3 failed").says("SIGSEGV");
 
-    let exits_packed = lodgers(&[(99, "rest"), (1, "file stray")]);
+    let exits_packed = lodgers(&[(1, "rest"), (1, "file stray"), (98, "rest")]);
     let ended = exits_packed.tidelock(&format!("{sweep} --screen")).expect(1).says("SIGSEGV");
     let said = ended.stdout.lines().chain(ended.stderr.lines());
     for line in said.filter(|line| line.contains("exited with")) {

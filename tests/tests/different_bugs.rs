@@ -73,7 +73,12 @@ fn try_pair(old: &Bench, new: &Bench, start: &str, kind: &str) -> Vec<String> {
 
 #[test]
 fn crashes_of_c() {
-    check("pairs.c", "cc -w -pthread -o db pairs.c", "./db", "assert store abort free");
+    check(
+        "pairs.c",
+        "cc -w -pthread -rdynamic -o db pairs.c",
+        "./db",
+        "assert store abort free handler",
+    );
 }
 
 #[test]
@@ -122,7 +127,7 @@ fn exceptions_of_java() {
 
 #[test]
 fn exceptions_of_python() {
-    let kinds = "thread uncaught library chain group logged json margin long later";
+    let kinds = "thread crowd uncaught library chain group logged json margin long later";
     check("pairs.py", "true", "/usr/bin/python3 -S /scenario/pairs.py", kinds);
 }
 

@@ -132,3 +132,17 @@ fn a_hunt_shrinks_each_new_failure_and_the_report_shows_the_result() {
     assert_eq!(new["shrunk"]["faults"].as_array().unwrap().len(), 1, "{new}");
     bench.run(new["shrunk"]["scenario"].as_str().unwrap(), "small", "").expect(1).says("LOST key");
 }
+
+#[test]
+fn a_new_failure_is_shrunk_though_it_follows_a_known_one() {
+    let bench = Bench::default();
+    bench.write(
+        "s.yaml",
+        "general: { stop_time: 5s }\nchecks: [{ must_print: done, name: progress }]\n\
+         hosts: { db: { processes: [{ path: sh, args: [-c, 'exit 3'], expected_final_state: running }] } }",
+    );
+    bench.write("known.yaml", "- signature: 'db: exited with 3'");
+    let hunt =
+        "hunt s.yaml --store st --runs 1 --jobs 1 --known known.yaml --core-time 1h --shrink 20%";
+    bench.tidelock(hunt).expect(1).says("shrunk: check `progress`");
+}

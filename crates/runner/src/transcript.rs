@@ -319,6 +319,7 @@ impl Reader {
             mut evidence,
             lacks_exception,
             is_in_doubt,
+            ..
         } = found;
         let Process { program, planned, .. } = self.process(process);
         let own = self.reports.entry(process).or_default();

@@ -1,6 +1,8 @@
 // Pairs of different bugs of one kind: `pairs KIND a|b`.
 #include <assert.h>
+#include <execinfo.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,7 +15,7 @@ static const char *kind;
 #define IS(name) !strcmp(kind, name)
 
 static void require(int holds) { assert(holds); }
-static void put(void) { *nothing = 1; }
+void put(void) { *nothing = 1; }
 static void die(void) { abort(); }
 static void *count_hit(void *unused) { hits++; return 0; }
 static void *transfer(void *unused) { balance++; return 0; }
@@ -23,23 +25,31 @@ static void twice(void *(*job)(void *)) {
     for (int i = 0; i < 2; i++) pthread_join(threads[i], 0);
 }
 
+static void on_crash(int number) {
+    void *frames[16];
+    fputs("caught a signal\n", stderr);
+    backtrace_symbols_fd(frames, backtrace(frames, 16), 2);
+    _exit(1);
+}
+
 #define BUGS \
     if (IS("assert")) require(0); \
-    if (IS("store")) put(); \
+    if (IS("store") || IS("handler")) put(); \
     if (IS("abort")) die(); \
     if (IS("free")) { free(block); free(block); } \
     if (IS("copy")) memcpy(block, source, size); \
     if (IS("leak")) { free(block); block = strdup("lost"); block = 0; } \
     if (IS("freer")) free(block);
 
-static void close_stream(void) { BUGS }
-static void drop_index(void) { BUGS }
+void close_stream(void) { BUGS }
+void drop_index(void) { BUGS }
 
 int main(int count, char **words) {
     int is_a = *words[2] == 'a';
     const char *why = is_a ? "the lease has run out" : "a record is missing";
     kind = words[1];
     block = malloc(8);
+    if (IS("handler")) signal(SIGSEGV, on_crash);
     (is_a ? close_stream : drop_index)();
     if (IS("freer")) return *block;
     if (IS("race")) twice(is_a ? count_hit : transfer);

@@ -14,7 +14,7 @@ WHY = "the lease has run out" if IS_A else "a record is missing"
 def require(holds: bool) -> None:
     if KIND in ("uncaught", "chain"):
         raise ValueError("bad state")
-    if KIND == "library":
+    if KIND in ("library", "crowd"):
         json.loads("x")
     assert holds
 
@@ -30,6 +30,11 @@ def replicate() -> None:
 job = compact if IS_A else replicate
 if KIND == "thread":
     threading.Thread(target=job).start()
+elif KIND == "crowd":
+    for _ in range(3):
+        for _ in range(4):
+            threading.Thread(target=job).start()
+        time.sleep(1)
 elif KIND == "long":
     line = {"level": "fatal", "caller": "deep/" * 80, "error": WHY}
     sys.exit(json.dumps(line))

@@ -98,7 +98,7 @@ impl Level {
 
 /// Returns the places among the `words` of the lines that may say why `process` has ended: the `fatal` line, any alarm
 /// of its breath, and any that its writer or `process` has raised in the last second. Of the other lines of that
-/// breath or later, its two neighbours and the last count. None does that its logger calls routine.
+/// breath or later, its two neighbours, the last and any frames count. None does that its logger calls routine.
 fn reasons(words: &[Said], fatal: &Said, process: u32, held_up: Span) -> BTreeSet<usize> {
     let breath = cause::breath_before(words, fatal.at, held_up);
     let (mut chosen, mut unmarked, mut before) = (BTreeSet::new(), Vec::new(), 0);
@@ -113,6 +113,7 @@ fn reasons(words: &[Said], fatal: &Said, process: u32, held_up: Span) -> BTreeSe
             match Level::of(&said.text) {
                 Level::Routine => {}
                 Level::Other if cause::is_alarming(&said.text) => chosen.extend([line]),
+                _ if is_close && has_code_address(&said.text) => chosen.extend([line]),
                 Level::Warning | Level::Other => unmarked.extend(is_close.then_some(line)),
             }
         }
@@ -120,6 +121,11 @@ fn reasons(words: &[Said], fatal: &Said, process: u32, held_up: Span) -> BTreeSe
     let (before, after) = unmarked.split_at(before);
     chosen.extend([before.last(), after.first(), after.last()].into_iter().flatten());
     chosen
+}
+
+/// Whether the `line` may be a frame that isn't indented, as those of a crash handler's `backtrace_symbols` are.
+fn has_code_address(line: &str) -> bool {
+    line.contains("+0x") || line.contains("[0x")
 }
 
 /// Adds the `chosen` lines of `words` to `evidence`, each with the details and the stacks that its writer gave it.

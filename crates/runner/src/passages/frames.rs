@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::LazyLock;
 
-use regex::{Regex, RegexSet};
+use regex::{Captures, Regex, RegexSet};
 
 use super::{compile, trimmed};
 use crate::functions::is_standard;
@@ -64,11 +64,12 @@ impl SourcePlace {
     /// A column stays: where no function is named, only that tells two `unwrap`s of one file apart.
     fn new(exact: &str, lasting: &str, function: Option<&str>) -> Self {
         static LINE: LazyLock<Regex> =
-            LazyLock::new(|| compile(r"^(.*?):\d+(?:(:\d+)(\))?|(\))?)(?: ~?\[.*\])?$"));
-        let mut lasting = match LINE.captures(lasting) {
-            Some(found) if found.get(2).is_some() => LINE.replace(lasting, "$1:N$2$3").into(),
-            _ => LINE.replace(lasting, "$1$4").into_owned(),
-        };
+            LazyLock::new(|| compile(r":(?:line )?\d+(:\d+)?| ~?\[[^\[]*\]$"));
+        let column =
+            |found: &Captures<'_>| found.get(1).map(|column| format!(":N{}", column.as_str()));
+        let mut lasting = LINE
+            .replace_all(lasting, |found: &Captures<'_>| column(found).unwrap_or_default())
+            .into_owned();
         lasting.extend(function.map(|function| format!(", in {function}")));
         Self { exact: exact.into(), lasting }
     }
@@ -85,7 +86,7 @@ impl Frame {
                 r"^(_start|rust_begin_unwind|operator (new|delete).*|free|(m|c|re)alloc|mem(cpy|move|set|cmp))$",
             ];
             let runtime_places = [
-                r"^(java|javax|jdk|sun)\.|node:|\(<anonymous>\)|<frozen |/lib/python[0-9.]*/",
+                r"^(java|javax|jdk|sun)\.|node:|\((<anonymous>|index [0-9]+)\)|<frozen |/lib/python[0-9.]*/",
                 r"/rustc/|/libsanitizer/|/compiler-rt/|sysdeps/|/usr/include/|/lib(c|[atlm]san)\.so",
             ];
             let dependencies = [
@@ -122,7 +123,7 @@ pub fn rows(lines: &[&str]) -> Vec<Row> {
         [
             r#"^[ |]*File ((".*"), line \d+)(, in .*)?"#,
             r"^\s+(\S+\.(?:go|s):\d+)(?: \+0x|$|\W)",
-            r#"^\s+at ([^"]*?)(?: \{|".*)?$"#,
+            r#"^\s+at ([^"]*?(?:[)>\]]|:(?:line )?\d+))(?: \{|".*)?$"#,
             r"^\s+#\d+ +(?:0x[0-9a-f]+ +)?(?:in )?(.*?)(?: (\S+:\d+))?(?: ?\((\S+)(\+0x[0-9a-f]+)\))?(?: \(BuildId.*)?$",
             r"^\s+\d+: +(?:0x[0-9a-f]+ - )?(\S+?|.*::.*?)(?:::h[0-9a-f]{16})?$",
             r"^[\s|]+(\.\.\. \d|\[Previous line repeated)",

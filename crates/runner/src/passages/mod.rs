@@ -3,9 +3,10 @@
 mod chains;
 mod frames;
 mod stacks;
+mod tangles;
 mod text;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{LazyLock, OnceLock};
 
 use regex::{Regex, RegexBuilder};
@@ -39,6 +40,8 @@ pub struct Found {
     pub gist: String,
     pub place: Option<SourcePlace>,
     pub evidence: Evidence,
+    /// Its traceback overlaps another.
+    pub is_tangled: bool,
     /// It says that an exception has ended something, but not which.
     pub lacks_exception: bool,
     /// A correct program can write the same bytes.
@@ -72,10 +75,17 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
         };
         let is_whole = !apart.iter().any(|findings| findings.is_torn)
             && readings[0].rows.iter().all(|&row| count(&readings, row) <= count(&apart, row));
-        match is_whole {
-            true => readings = apart,
-            false => readings.insert(0, read(&lines, None)),
+        let mut as_written = readings.remove(0);
+        readings = if is_whole { apart } else { vec![read(&lines, None)] };
+        let replaced = take_tangled(&mut readings, &as_written.reports);
+        if is_whole {
+            as_written.reports.retain(|found| replaced.contains_key(&found.gist));
+            as_written.loose_ends.clear();
         }
+        for found in &mut as_written.reports {
+            found.is_in_doubt &= replaced.get(&found.gist) != Some(&false);
+        }
+        readings.push(as_written);
     }
     let (mut reports, mut known) = (Vec::new(), BTreeSet::new());
     let identity = |found: &Found| (found.at, found.line.clone(), found.place.clone());
@@ -91,6 +101,20 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
     }
     reports.sort_by_key(|found| found.at);
     reports
+}
+
+/// Threads that share a buffer write each other's frames, so only the text `as_written` has all of a tangle's. Takes the
+/// reports that it has tangled out of the other `readings`, and returns for each gist whether all were in doubt.
+fn take_tangled(readings: &mut [Findings], as_written: &[Found]) -> BTreeMap<String, bool> {
+    let tangled = as_written.iter().filter(|found| found.is_tangled);
+    let (tangled, mut taken) =
+        (BTreeSet::from_iter(tangled.map(|found| &found.gist)), BTreeMap::new());
+    for findings in readings {
+        for found in findings.reports.extract_if(.., |found| tangled.contains(&found.gist)) {
+            *taken.entry(found.gist).or_insert(true) &= found.is_in_doubt;
+        }
+    }
+    taken
 }
 
 /// Returns the times of the pieces that another thread may have cut into: its own came right after, or theirs went on later.
@@ -272,6 +296,7 @@ impl Passage<'_> {
             gist,
             place: None,
             evidence: Evidence::default(),
+            is_tangled: false,
             lacks_exception: false,
             is_in_doubt: matches!(kind.reading, Reading::Outermost | Reading::Doubtful),
         })
@@ -323,10 +348,10 @@ impl Passage<'_> {
     /// Gives what was `found` the place and the evidence of the line with this `number`. With no stack, even the
     /// words that a logger has put before the report count.
     fn with_evidence(&self, found: Found, number: usize) -> Found {
-        let stacks::Reading { place, mut evidence } =
+        let stacks::Reading { place, mut evidence, is_tangled } =
             self.stacks.read(number, &|other| self.matches[other].is_some());
         evidence.add_message(&[if evidence.has_stack() { &found.gist } else { &found.line }]);
-        Found { place, evidence, ..found }
+        Found { place, evidence, is_tangled, ..found }
     }
 
     /// The reports of threads and tasks that have ended. Several may write at once, so which exception is

@@ -7,6 +7,7 @@ use regex::Regex;
 use tidelock_scenario::reports::{CHAIN_LINKS, TRACEBACK};
 
 use super::frames::{self, Frame, Owner, Row, SourcePlace};
+use super::tangles::{Tangle, tangles};
 use super::{compile, is_indented, trimmed};
 use crate::evidence::{Evidence, OWN_FRAMES};
 
@@ -14,6 +15,7 @@ use crate::evidence::{Evidence, OWN_FRAMES};
 pub struct Stacks<'a> {
     lines: &'a [&'a str],
     rows: Vec<Row>,
+    tangles: Vec<Tangle>,
 }
 
 /// What a failure's line and its neighbours say.
@@ -23,6 +25,7 @@ pub struct Reading {
     pub place: Option<SourcePlace>,
     /// All but the line itself.
     pub evidence: Evidence,
+    pub is_tangled: bool,
 }
 
 /// Whether the `line` introduces another stack of the same failure: that of a cause, of the other side of a race or
@@ -61,7 +64,8 @@ fn innermost<'a>(frames: &[&'a Frame]) -> Vec<&'a Frame> {
 
 impl<'a> Stacks<'a> {
     pub fn of(lines: &'a [&'a str]) -> Self {
-        Self { lines, rows: frames::rows(lines) }
+        let rows = frames::rows(lines);
+        Self { lines, tangles: tangles(lines, &rows), rows }
     }
 
     /// Reads around the line with this `number`. The lines for which `is_rival` holds begin other failures.
@@ -70,6 +74,16 @@ impl<'a> Stacks<'a> {
         if let Some(place) = SourcePlace::on_line(self.lines[number]) {
             reading.evidence.add_stack([place.lasting.as_str()]);
             reading.place = Some(place);
+        }
+        if let Some(tangle) = self.tangles.iter().find(|tangle| tangle.rows.contains(&number)) {
+            let frames = Vec::from_iter(&tangle.frames);
+            if tangle.is_one_stack {
+                reading.place = frames.first().map(|frame| frame.place.clone());
+                reading.add_stack(&frames);
+            } else {
+                reading.evidence.add_stack(frames.iter().map(|frame| frame.place.lasting.as_str()));
+            }
+            return Reading { is_tangled: true, ..reading };
         }
         let has_traceback = self.read_chain(number, &mut reading);
         self.read_on(number + 1, has_traceback, is_rival, &mut reading);
@@ -197,6 +211,7 @@ fn a_place_lasts_without_the_number_of_its_line() {
         ("thread 'a' panicked at src/a.rs:3:5:", 0, "src/a.rs:3:5", "src/a.rs:N:5"),
         ("AssertionError\n\tat A.work(A.java:9)", 0, "A.work(A.java:9)", "A.work(A.java)"),
         ("AssertionError\n\tat A.f(A.java:9) ~[a:1]", 0, "A.f(A.java:9) ~[a:1]", "A.f(A.java)"),
+        ("Error: a\n   at A.F() in /a.cs:line 9", 0, "A.F() in /a.cs:line 9", "A.F() in /a.cs"),
         ("TypeError: a\n    at f (/a.js:7:2)", 0, "f (/a.js:7:2)", "f (/a.js:N:2)"),
         ("panic: a\nmain.(*L).f(0x1)\n\t/a.go:3 +0x1", 0, "/a.go:3", "a.go, in main.(*L).f"),
         (

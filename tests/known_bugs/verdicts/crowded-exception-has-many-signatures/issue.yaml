@@ -1,3 +1,3 @@
 gravity: 3
 kind: false failure
-summary: "One exception that ends several Python threads at once has several signatures, each with frames of other threads, so under --known a known bug can come up as new."
+summary: "One exception that ends dozens of Python threads in bursts can have a few signatures, since some of its tracebacks are recorded in parts, so under --known a known bug can come up as new."

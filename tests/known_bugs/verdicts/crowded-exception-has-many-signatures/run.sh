@@ -1,6 +1,6 @@
 #!/bin/bash
-# What goes wrong: four threads at a time die of one exception, and the run fails with several signatures.
-# The cause: the threads share a buffer, and a signature names the frame before the exception's line, whoever's that is.
+# What goes wrong: four threads at a time die of one exception, and the runs fail with several signatures.
+# The cause: a host ends a passage when it is full, even between the lines of tracebacks that overlap, so some lack frames.
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"
 
 cat > app.py <<'END'
@@ -15,10 +15,13 @@ count_signatures() {
 general: { stop_time: 60s }
 hosts: { db: { processes: [{ path: python3, args: /scenario/app.py $1 }] } }
 END
-    simulate "by$1"
-    [ $status = 1 ] || unknown "exit status $status"
-    count=$(python3 -c 'import json, sys; print(len({it["signature"] for it in json.load(sys.stdin)["failures"]}))' < "by$1.run/manifest.json") ||
-        unknown "no manifest"
+    for seed in $(seq 12); do
+        rm -rf "by$1.run"
+        simulate "by$1" --seed "$seed"
+        [ $status = 1 ] || unknown "exit status $status"
+        jq -r '.failures[].signature' "by$1.run/manifest.json" >> "../by$1.signatures" || unknown "no manifest"
+    done
+    count=$(sort -u "../by$1.signatures" | wc -l)
 }
 count_signatures 1
 [ "$count" = 1 ] || unknown "one thread at a time gives $count signatures"

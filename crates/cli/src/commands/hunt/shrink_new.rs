@@ -34,9 +34,11 @@ impl Shrinker<'_> {
     /// only noted, since the hunt's result stands.
     pub fn shrink_new(&self, triage: &mut Triage, core_time: Duration) -> Result<()> {
         let (clock, is_interrupted) = (CoreClock::start(), attempt::interruption()?);
+        let new = triage.findings.iter().filter(|one| one.standing != Some(Novelty::Ongoing));
+        let new = Vec::from_iter(new.map(|finding| finding.signature.clone()));
         let is_due = |finding: &&mut Finding| {
-            finding.standing != Some(Novelty::Ongoing)
-                && finding.follows.is_none()
+            new.contains(&finding.signature)
+                && finding.follows.as_ref().is_none_or(|cause| !new.contains(cause))
                 && finding.shrunk.is_none()
         };
         let due = Vec::from_iter(triage.findings.iter_mut().filter(is_due));

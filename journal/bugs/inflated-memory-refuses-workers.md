@@ -4,7 +4,7 @@
 
 **Cause.** The census counted the shim's code once for each guest while the sum was harmless on that machine, and the figure became the fleet's.
 
-**Fix.** The census always looks once at what all guests share. And an estimate only chooses among workers: one that seems too small leaves a sweep to a larger one that is present and well, and otherwise tries it.
+**Fix.** A sweep's census always looks once at what all guests share. The first try kept that answer for the guest, which was stale once it forked. And an estimate only chooses among workers: one that seems too small leaves a sweep to a larger one that is present and well, and otherwise tries it.
 
 **Test.** `a_worker_that_seems_too_small_tries_a_sweep_that_no_other_takes` in `workers/team.rs`. It and its neighbour replace a test that required the refusal.
 

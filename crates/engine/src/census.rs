@@ -134,9 +134,18 @@ impl Census {
     }
 
     fn look_at_sharing(&mut self, harmless_bytes: u64) {
+        // A sample's figure goes to other machines, where it may do harm. The look leaves no mark on the guest, which may yet fork.
+        if self.sample != usize::MAX
+            && self.common_bytes == 0
+            && let Some((&pid, _)) = self.guests.iter().min_by_key(|(_, guest)| guest.private_bytes)
+        {
+            let mut smallest = Process::default();
+            smallest.read_sharing(pid);
+            self.common_bytes = smallest.shared_bytes.unwrap_or(0).min(MAX_COMMON_BYTES);
+        }
         // The smallest guest shows what all have in common, and that is often enough.
         for most in [1, usize::MAX] {
-            if most == 1 && self.common_bytes == 0 || self.total_bytes() > harmless_bytes {
+            if self.total_bytes() > harmless_bytes {
                 let unasked =
                     self.guests.iter_mut().filter(|(_, guest)| guest.shared_bytes.is_none());
                 let mut unasked = Vec::from_iter(unasked);

@@ -4,7 +4,7 @@
 
 **Cause.** Whatever went to a file through descriptor 2 counted as said.
 
-**Fix.** A process's own text in a file that is no longer its descriptor 2 when it ends is like any unlisted file's. So nginx and MariaDB, which keep their logs there, need no `logs`.
+**Fix.** A process's own text in a file that is no longer its descriptor 2 when it ends is like any unlisted file's. So nginx and MariaDB, which keep their logs there, need no `logs`. The first version also took a closed descriptor for a changed one, and so lost the last words of coreutils, which close theirs at exit.
 
 **What is left.** With the error on its real standard error the same script passes, as does the correct one that ends with `|| exit 1`. So does one whose child wrote to the file.
 

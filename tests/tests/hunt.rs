@@ -375,7 +375,7 @@ fn a_hunt_names_what_has_passed_only_by_allow_or_by_its_parent() {
     bench.write(
         "s.yaml",
         "general: { stop_time: 1s }
-hosts: { h: { allow: [{ exit: 9 }], processes: [{ path: sh, args: [-c, 'perl -e exit+3 | cat'] }] } }",
+hosts: { h: { allow: [{ exit: 9 }], processes: [{ path: sh, args: [-c, 'perl -e \"exit 3\" | cat'] }] } }",
     );
     let ended = bench.tidelock("hunt s.yaml --store store --runs 3 --jobs 1").expect(0);
     ended.says("allowed 3 times: h/perl: exited with 3").says("never used: { exit: 9 }");

@@ -8,6 +8,17 @@ fn judged(bench: &Bench, script: &str, check: &str) -> Ended {
     bench.run(&format!("{}checks:\n  - {check}\n", alone("sh", "/scenario/guest.sh")), "run", "")
 }
 
+const SECRET: &str = "no run keeps this";
+
+/// The run keeps a copy of each pinned file, such as the checker's script.
+#[track_caller]
+fn assert_secret_is_not_pinned(bench: &Bench) {
+    let folder = std::fs::read_dir(bench.path("run/trace/attachments/side")).unwrap();
+    let kept = Vec::from_iter(folder.map(|entry| std::fs::read(entry.unwrap().path()).unwrap()));
+    assert!(kept.contains(&std::fs::read(bench.path("check")).unwrap()));
+    assert!(!kept.contains(&SECRET.into()));
+}
+
 #[test]
 fn what_yaml_or_the_lack_of_a_shell_would_turn_into_a_pass_is_refused() {
     for (check, reason) in [
@@ -60,12 +71,10 @@ fn a_folder_that_a_checker_joins_to_its_own_is_pinned() {
 #[test]
 fn a_folder_that_only_has_a_hosts_name_is_not_pinned() {
     let bench = Bench::default();
-    bench.write("host/secret", "");
-    bench.write(
-        "check",
-        "#!/bin/sh\ncat host/*.stdout\n! find $TIDELOCK_SCENARIO_FOLDER | grep secret",
-    );
+    bench.write("host/secret", SECRET);
+    bench.write("check", "#!/bin/sh\ncat host/*.stdout\nfind $TIDELOCK_SCENARIO_FOLDER");
     judged(&bench, "", "run: ./check").expect(0);
+    assert_secret_is_not_pinned(&bench);
 }
 
 #[test]
@@ -124,11 +133,11 @@ fn a_variable_pins_only_what_it_reaches_of_the_checkers_folder() {
         "bin=$(dirname \"$0\")/data\ncat \"$bin\"/tool $bin/tool",
     ] {
         let bench = Bench::default();
-        ["data/secret", "data/tool"].iter().for_each(|name| bench.write(name, ""));
-        let script =
-            format!("#!/bin/sh -e\n{line}\n! find $TIDELOCK_SCENARIO_FOLDER | grep secret");
-        bench.write("check", script);
+        bench.write("data/secret", SECRET);
+        bench.write("data/tool", "");
+        bench.write("check", format!("#!/bin/sh -e\n{line}\nfind $TIDELOCK_SCENARIO_FOLDER"));
         judged(&bench, "echo ok > data", "run: ./check").expect(0);
+        assert_secret_is_not_pinned(&bench);
     }
 }
 

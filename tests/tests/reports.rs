@@ -100,7 +100,8 @@ fn go() {
             ("./fail convert", &["interface conversion: "]),
             ("./fail format", &["two leaders"]),
             ("./fail serve", &["stale term (fail.go, in main."]),
-            ("./fail refused", &[]),
+            // It is no report, but the script goes on after its only try.
+            ("./fail refused", &["connection refused could not be decided"]),
         ],
     );
 }

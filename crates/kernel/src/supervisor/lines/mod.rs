@@ -214,9 +214,10 @@ pub fn end_all_lines(kernel: &mut Kernel) {
 /// Records what the service has written since its last second `began`, and the trace still lacks.
 fn record_words(kernel: &mut Kernel, place: u32, began: Instant) {
     let stderr = kernel.process().descriptors.get(Fd(2)).ok();
-    let stderr = stderr.and_then(|open| Some(kernel.files[open.file].dentry.as_ref()?.number));
-    let (ending, reader) = (kernel.pid(), kernel.supervisor.lines.reader.as_mut());
-    let words = reader.map(|reader| reader.take_last_words(place, began, (ending, stderr)));
+    let file_of = |file: FileId| Some(kernel.files[file].dentry.as_ref()?.number);
+    let ending = stderr.map(|open| (kernel.pid(), file_of(open.file)));
+    let reader = kernel.supervisor.lines.reader.as_mut();
+    let words = reader.map(|reader| reader.take_last_words(place, began, ending));
     for Words { at: since, writer: Pid(process), text, unlisted } in words.unwrap_or_default() {
         kernel.record_event(Event::Said { process, since, bytes: &text, unlisted: &unlisted });
     }

@@ -282,13 +282,14 @@ impl Reader {
         self.matcher.end_processes(is_over);
     }
 
-    /// What the processes of `service` have written `since` then and the trace lacks, in order of time. The process
-    /// that is `ending` has the file `stderr` as its standard error. One that it had only for a while is unlisted.
+    /// What the processes of `service` have written `since` then and the trace lacks, in order of time. `ending` has
+    /// the process that ends, and the file to which its descriptor 2 leads, unless it has closed that. A file that it has
+    /// given up for another standard error is unlisted.
     pub fn take_last_words(
         &mut self,
         service: u32,
         since: Instant,
-        (ending, stderr): (Pid, Option<u64>),
+        ending: Option<(Pid, Option<u64>)>,
     ) -> Vec<Words> {
         let own = self.streams.iter_mut().filter(|(source, flow)| {
             source.has_last_words() && flow.latest.service == service && since <= flow.latest.at
@@ -301,9 +302,9 @@ impl Reader {
         for alike in own.chunk_by_mut(|first, second| kind(first.0) == kind(second.0)) {
             for (source, flow) in alike.iter_mut().take(MAX_LAST_STREAMS) {
                 let discarded = source.is_discarded().then(|| DISCARDED.as_bytes().into());
-                let former = source
-                    .stderr_file()
-                    .filter(|&(writer, file)| writer == ending && Some(file) != stderr);
+                let former = source.stderr_file().filter(|&(writer, file)| {
+                    ending.is_some_and(|(own, stderr)| own == writer && Some(file) != stderr)
+                });
                 let former = former.map(|_| flow.stderr_file.clone());
                 let unlisted = discarded.or(former).unwrap_or_else(|| flow.unlisted.clone());
                 for (at, text) in flow.take_last_words(since) {

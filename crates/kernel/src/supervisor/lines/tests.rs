@@ -57,11 +57,7 @@ fn read<'a>(
     });
     (
         findings.collect(),
-        reader
-            .take_last_words(0, WRITER.at, (WRITER.process, None))
-            .into_iter()
-            .flat_map(|run| run.text)
-            .collect(),
+        reader.take_last_words(0, WRITER.at, None).into_iter().flat_map(|run| run.text).collect(),
     )
 }
 

@@ -5,7 +5,7 @@
 One guessed line and one guessed place were a failure's whole identity, for `--known` and for the printed entry of `allow`. Independent tests hid a new bug behind a known one in ten ways:
 races, handlers' panics, `strictEqual`, double frees, wrapped exceptions, `Aborting`, and more. Each earlier round had answered such a find with one more pattern.
 
-The oracle came first. `different_bugs.rs` has 62 pairs of different bugs of one kind, in eight languages and with plain, JSON, syslog and prefixing loggers. It lists and allows one bug, moves the source down by 100 lines and
+The oracle came first. `different_bugs.rs` has 64 pairs of different bugs of one kind, in eight languages and with plain, JSON, syslog and prefixing loggers. It lists and allows one bug, moves the source down by 100 lines and
 builds it in another folder. The first bug must then pass, and the second must fail.
 
 ## The rule
@@ -55,5 +55,5 @@ Callers added few entries. SQLite and LMDB each reach one `SIGBUS` by two ways.
 
 ## What is left
 
-Two bugs with the same words and the same three frames are one, as two nil pointers in one function are. A stripped program's callers don't count, since any edit renames them. A stack that a fault cuts off has other
+Text in a file that `logs` doesn't list may be data, so there only a report with a stack is evidence. Two bugs with the same words and the same three frames are one, as two nil pointers in one function are. A stripped program's callers don't count, since any edit renames them. A stack that a fault cuts off has other
 evidence than the whole one.

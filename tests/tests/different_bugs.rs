@@ -127,7 +127,8 @@ fn exceptions_of_java() {
 
 #[test]
 fn exceptions_of_python() {
-    let kinds = "thread crowd uncaught library chain group logged json margin long later";
+    let kinds =
+        "thread crowd uncaught library chain group logged json margin long later file file-exit";
     check("pairs.py", "true", "/usr/bin/python3 -S /scenario/pairs.py", kinds);
 }
 

@@ -48,6 +48,8 @@ else:
             raise RuntimeError("the job has failed") from error
         if KIND == "group":
             raise ExceptionGroup("jobs", [KeyError("page"), error]) from None
+        if KIND in ("file", "file-exit"):
+            logging.basicConfig(filename="unlisted")
         if KIND == "json":
             print(json.dumps({"error": traceback.format_exc(), "level": "error"}))
         elif KIND == "margin":
@@ -55,6 +57,8 @@ else:
                 logging.error(row)
         else:
             logging.exception("the job has failed")
+    if KIND == "file-exit":
+        sys.exit(1)
     if KIND == "later":
         time.sleep(0.5)
         sys.exit(WHY)

@@ -73,7 +73,7 @@ pub fn describe(
     let of_ends = ends.into_iter().map(|end| {
         let [said, filed] =
             [false, true].map(|is_filed| take_dying_reports(&end.ending, &mut reports, is_filed));
-        let mut finding = describe_end(contract, &end, &said)?;
+        let mut finding = describe_end(contract, &end, &said, &filed)?;
         let is_sure = said.iter().any(|bad| bad.excusing_file.is_none());
         finding.failure = unlisted::add_to_end(finding.failure, &end.unlisted, &filed, is_sure);
         Ok(finding)
@@ -134,6 +134,7 @@ fn describe_end(
     contract: &Contract<'_>,
     bad: &BadEnd<'_>,
     reports: &[BadReport<'_>],
+    filed: &[BadReport<'_>],
 ) -> Result<Finding> {
     let Ending { id, place, role, end } = bad.ending;
     let mut lines = reports.iter().map(|bad| bad.report);
@@ -191,7 +192,9 @@ fn describe_end(
     let mut failure =
         Failure { allow, source_line, ..Failure::new(None, Some(end.at), text, signature) };
     // An allowed report may have left the place of the last to an earlier one.
-    reports.iter().for_each(|bad| evidence.add(&bad.report.evidence));
+    for bad in reports.iter().chain(filed.iter().filter(|bad| bad.report.evidence.has_stack())) {
+        evidence.add(&bad.report.evidence);
+    }
     evidence.complete(&mut failure);
     if end.may_fit_budget {
         failure = failure.undecided();
@@ -290,7 +293,8 @@ fn describe_report(
     let source_line = report.place.as_ref().map(|place| excerpt(&place.to_string()));
     let mut failure =
         Failure { allow, source_line, ..Failure::new(None, Some(*at), text, signature) };
-    if report.unlisted.is_none() {
+    // A row of data may look like a report, but hardly has a stack.
+    if report.unlisted.is_none() || report.evidence.has_stack() {
         report.evidence.complete(&mut failure);
     }
     if let Some(file) = &report.unlisted {

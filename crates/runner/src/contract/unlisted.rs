@@ -1,4 +1,4 @@
-//! What a failure says of the files that `logs` doesn't list. Their text never enters its signature.
+//! What a failure says of the files that `logs` doesn't list. Their text never enters its title.
 
 use tidelock_protocol::record::DISCARDED;
 use tidelock_protocol::world::HOSTS_FOLDER;

@@ -53,10 +53,11 @@ else:
         if KIND == "json":
             print(json.dumps({"error": traceback.format_exc(), "level": "error"}))
         elif KIND == "margin":
+            logging.basicConfig()
             for row in traceback.format_exc().splitlines():
-                logging.error(row)
+                logging.getLogger("db").error(row)
         else:
-            logging.exception("the job has failed")
+            logging.getLogger("db").exception("the job has failed")
     if KIND == "file-exit":
         sys.exit(1)
     if KIND == "later":

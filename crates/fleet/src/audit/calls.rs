@@ -261,9 +261,17 @@ async fn on_read_everything(
 ) -> Answer<usize> {
     admit(&caller, &[Role::Owner])?;
     let now = audit.catch_up().await.map_err(try_again)?;
-    let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
+    let time_of_demand = |now| {
+        audit.inventory().time_of_demand(demand, now).map_err(|shelf| {
+            (
+                StatusCode::CONFLICT,
+                format!("shelf {shelf} keeps going away, so some of its copies are unread"),
+            )
+        })
+    };
     // A shelf that has not been probed yet would seem to need nothing.
-    until_probed(&audit, asked_at).await;
+    until_probed(&audit, time_of_demand(now)?).await;
+    let asked_at = time_of_demand(Instant::now())?;
     let has_listed = locked(&audit.strays).listed_at >= Some(asked_at);
     if !has_listed {
         audit.want_strays(asked_at);

@@ -50,6 +50,8 @@ pub struct Inventory {
     pub retired: BTreeMap<String, Instant>,
     /// When each demand of an owner came, that every byte be read.
     pub demands: HashMap<Id, Instant>,
+    /// How often each has begun again.
+    pub renewals: HashMap<Id, u32>,
     /// When a copy that had been seen on each shelf was last found to be gone.
     pub shaken: BTreeMap<String, Instant>,
     /// Each size that was checked before this is to be checked again, if nothing watches its shelf.
@@ -150,6 +152,7 @@ impl Inventory {
             shelves: BTreeMap::new(),
             retired: BTreeMap::new(),
             demands: HashMap::new(),
+            renewals: HashMap::new(),
             shaken: BTreeMap::new(),
             sizes_wanted_at: now,
             last_outlook: Outlook::default(),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelock_ledger::BlobCopy;
+use tidelock_ledger::Id;
 use tokio::time::Instant;
 
 use super::inventory::Inventory;
@@ -15,6 +16,8 @@ use crate::shelves::{COPIES, Listed, PRECIOUS_COPIES};
 /// A shelf that is silent for this long has its blobs copied elsewhere. That is done early, since a
 /// copy is given up only when it has been replaced: a shelf that returns keeps the rest.
 pub const DEAD_AFTER: Duration = Duration::from_secs(30);
+/// A demand for all bytes begins again at most so often.
+const MAX_RENEWALS: u32 = 8;
 
 pub struct Shelf {
     /// How many were known before it.
@@ -88,6 +91,21 @@ impl Inventory {
             (None, (Reach::Silent, None), now, false);
         let shelf = Shelf { number, server, contact, probed_at, heeded, changed_at, is_confirmed };
         self.shelves.entry(name).or_insert(shelf);
+    }
+
+    /// Returns since when every byte must have been read, to meet `demand`. Copies are passed over while their shelf is away, so
+    /// the demand begins again when a shelf has come back. Fails with that shelf's name if this keeps happening.
+    pub fn time_of_demand(&mut self, demand: Id, now: Instant) -> Result<Instant, String> {
+        let asked_at = self.demands.entry(demand).or_insert(now);
+        let has_returned = |shelf: &&Shelf| matches!(shelf.contact, Contact::Answers { since, .. } if since > *asked_at);
+        if let Some(shelf) = self.shelves.values().find(has_returned) {
+            let renewals = self.renewals.entry(demand).or_default();
+            if *renewals == MAX_RENEWALS {
+                return Err(shelf.server.name.clone());
+            }
+            (*asked_at, *renewals) = (now, *renewals + 1);
+        }
+        Ok(*asked_at)
     }
 
     pub fn outlook(&self) -> Outlook {

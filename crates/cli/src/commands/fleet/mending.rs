@@ -39,14 +39,21 @@ impl Audit {
     pub fn execute(self) -> Result<Exit> {
         let ((plan, keepers), demand) = (as_owner(&self.plan)?, Id::random());
         let overview = until_interrupted(async {
-            until_done(async || {
-                let blobs = audit::read_everything(&keepers, demand).await?;
-                Ok((blobs > 0).then(|| format!("{blobs} blobs are still to be read or mended")))
-            })
-            .await?;
-            let unread = read_inputs(&keepers, demand).await?;
-            let overview = Overview::of(&plan).await?;
-            unread.filter(|_| overview.is_whole).map_or(Ok(overview), Err)
+            loop {
+                until_done(async || {
+                    let blobs = audit::read_everything(&keepers, demand).await?;
+                    Ok((blobs > 0).then(|| format!("{blobs} blobs are still to be read or mended")))
+                })
+                .await?;
+                let unread = read_inputs(&keepers, demand).await?;
+                let overview = Overview::of(&plan).await?;
+                // A shelf that was away at the last question may have made the fleet whole since.
+                if !overview.is_whole
+                    || audit::read_everything(&keepers, demand).await.map_err(unanswered)? == 0
+                {
+                    break unread.filter(|_| overview.is_whole).map_or(Ok(overview), Err);
+                }
+            }
         })?;
         conclude(overview.exit(), overview)
     }

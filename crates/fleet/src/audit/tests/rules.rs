@@ -92,6 +92,33 @@ fn a_keeper_that_reaches_no_shelf_gives_up_nothing() {
 }
 
 #[test]
+fn a_demand_for_all_bytes_reaches_a_shelf_that_was_away_when_its_sweep_was_closed() {
+    let (mut world, demand) = (World::with_copies_on(&["a", "b"], false), Id::random());
+    let ask = |world: &mut World| {
+        let now = world.tick();
+        world.inventory.time_of_demand(demand, now)
+    };
+    world.settle();
+    world.files.insert(world.copy_on("b"), false);
+    world.stop("b");
+    ask(&mut world).unwrap();
+    world.take_promising_steps();
+    world.close();
+    world.start("b");
+    ask(&mut world).unwrap();
+    world.reopen();
+    world.settle();
+    assert_eq!(Vec::from_iter(world.files.values()), [&true, &true]);
+
+    let mut answers = (0..20).map(|_| {
+        world.stop("b");
+        world.start("b");
+        ask(&mut world)
+    });
+    assert_eq!(answers.find_map(Result::err).as_deref(), Some("b"));
+}
+
+#[test]
 fn a_retired_shelf_keeps_its_copy_until_the_others_have_been_read_again() {
     let mut world = World::with_copies_on(&["a", "b", "c"], false);
     world.inventory.demands.insert(Id::random(), world.now);

@@ -135,6 +135,11 @@ impl<'a> Deserializer<'a> for &Value<'a> {
         visitor.visit_newtype_struct(self)
     }
 
+    /// An address is stored as its bytes.
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+
     fn deserialize_ignored_any<V: Visitor<'a>>(self, _: V) -> Result<V::Value, Error> {
         Err(Error::custom("a field would be dropped"))
     }

@@ -172,3 +172,29 @@ fn a_clean_hunt_says_what_it_did_not_try() {
     let failed = bench.tidelock("hunt fails.yaml --store fails --runs 1").expect(1);
     assert!(!failed.stdout.contains("not tried"));
 }
+
+#[test]
+fn the_outages_of_one_host_join_to_no_more_than_the_longest() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 20s }
+hosts:
+  db: { processes: [{ path: sleep, args: infinity, expected_final_state: running }] }
+  client: { processes: [{ path: sleep, args: infinity, expected_final_state: running }] }
+chaos: { may_fail: db, longest_delay: 1ms, longest_outage: 1s, failures: [network, pauses, crashes] }";
+    let mut full_rows = 0;
+    for seed in 1..=24 {
+        let mut times = outages(&written(&bench, scenario, seed));
+        times.retain(|(kind, host, _)| {
+            host == "db" && ["firewall", "hold", "pause", "kill", "crash"].contains(&&**kind)
+        });
+        times.sort_by_key(|(.., time)| time.start);
+        let mut row = 0..0;
+        for (.., time) in times {
+            let is_joined = time.start < row.end + (row.end - row.start) / 5;
+            row = if is_joined { row.start..row.end.max(time.end) } else { time };
+            assert!(row.end - row.start <= 1_001_000, "{seed}: {row:?}");
+            full_rows += u32::from(is_joined && row.end - row.start > 990_000);
+        }
+    }
+    assert!(full_rows > 10, "{full_rows}");
+}

@@ -15,7 +15,8 @@ pub enum Edition {
     /// As `UntilFormat11`. Also, all seeds of chaos have mixed failures, with no long outages, rings, read-only disks or skewed choices.
     UntilFormat10,
     /// Chaos scatters the victims and the rings of a large group, and the files of an Antithesis catalog are inputs.
-    /// Checks may share a name, and churn cuts a stop short after half of the absence.
+    /// Checks may share a name, and churn cuts a stop short after half of the absence. Chaos joins outages
+    /// without limit, and may strike the steps before a late server.
     UntilFormat11,
     Current,
 }

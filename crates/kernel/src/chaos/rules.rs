@@ -8,7 +8,7 @@ use core::ops::Range;
 
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Harm, RestartLimit, Rule};
+use tidelock_protocol::world::chaos::{Aim, ChaosPlan, DELAY_AFTER_LINE, Harm, RestartLimit, Rule};
 use tidelock_protocol::world::strike::{Cue, Peers, Phase, Site, Strike};
 
 use super::Chaos;
@@ -28,6 +28,8 @@ const CALLS_PER_CUT: u64 = 25;
 const RESERVED_RESTARTS: u64 = 2;
 /// A connection's number is counted round those that are open, so it only has to be large enough.
 const CONNECTIONS: u64 = 10_000;
+/// A row of outages ends after a gap of this share of its length. See journal/bugs/outages-join-beyond-longest.md.
+const REST_SHARE: u64 = 4;
 
 #[derive(Default)]
 pub struct Rules {
@@ -52,13 +54,16 @@ struct Active {
 /// What keeps the strikes of all rules together within the scenario's bounds.
 #[derive(Default)]
 struct Limits {
-    /// The latest series of delays with little time between them. A series ends after a gap as long
-    /// as the series itself.
-    row: Range<Instant>,
+    delays: Row,
+    outages: Row,
     failed_until: Instant,
     /// How many strikes may have had a process start again.
     restarts: u64,
 }
+
+/// The latest series of strikes with little time between them.
+#[derive(Default)]
+struct Row(Range<Instant>);
 
 /// A thread at a call site.
 pub struct Pass {
@@ -70,6 +75,22 @@ pub struct Pass {
     pub passes: u32,
 }
 
+impl Row {
+    /// Adds as much of `wanted` as keeps the row within `longest`, and returns the end of that. A gap of the row's
+    /// length over `rest_share` begins a new row.
+    fn admit(&mut self, wanted: Range<Instant>, longest: Span, rest_share: u64) -> Instant {
+        let (Self(row), Range { start, end }) = (self, wanted);
+        if start >= row.end + (row.end - row.start) / rest_share {
+            *row = start..start;
+        }
+        let end = start + in_microseconds(end.min(row.start + longest) - start);
+        if end > start {
+            row.end = row.end.max(end);
+        }
+        end
+    }
+}
+
 impl Limits {
     /// Whether a rule with this `aim` may cause one more restart, `elapsed` after chaos has begun.
     fn has_restart_left(&self, limit: RestartLimit, elapsed: Span, aim: Aim) -> bool {
@@ -77,23 +98,19 @@ impl Limits {
         self.restarts + reserved < limit.at_first + elapsed.as_nanos() / limit.interval.as_nanos()
     }
 
-    /// How much of a strike over `wanted` is allowed.
-    fn admit(&mut self, harm: Harm, wanted: Range<Instant>, longest_delay: Span) -> Option<Span> {
+    /// How much of a strike by `rule` over `wanted` is allowed.
+    fn admit(&mut self, rule: &Rule, wanted: Range<Instant>, plan: &ChaosPlan) -> Option<Span> {
         let Range { start, mut end } = wanted;
-        match harm {
-            _ if end <= start => return None,
-            Harm::Nuisance => {}
-            Harm::Delay => {
-                if start >= self.row.end + (self.row.end - self.row.start) {
-                    self.row = start..start;
-                }
-                end = start + in_microseconds(end.min(self.row.start + longest_delay) - start);
-                if end > start {
-                    self.row.end = self.row.end.max(end);
-                }
-            }
-            Harm::Failure if start < self.failed_until => return None,
-            Harm::Failure => self.failed_until = end,
+        if end <= start || rule.harm == Harm::Failure && start < self.failed_until {
+            return None;
+        }
+        if rule.harm == Harm::Delay {
+            end = self.delays.admit(wanted, plan.longest_delay, 1);
+        } else if let Some(longest) = plan.longest_outage.filter(|_| is_outage(rule)) {
+            end = self.outages.admit(wanted, longest, REST_SHARE);
+        }
+        if rule.harm == Harm::Failure {
+            self.failed_until = end;
         }
         Some(end - start).filter(|&length| length > Span::ZERO)
     }
@@ -342,9 +359,10 @@ fn strike_caller(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) {
 
 /// The parts of one strike by the rule at `place`. There are none if the limits leave no room.
 fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike> {
-    let (longest_delay, peer) = (kernel.plan.chaos.longest_delay, kernel.network.recent_peer());
+    let peer = kernel.network.recent_peer();
     let (restart_limit, elapsed) = (kernel.plan.chaos.restarts, at - kernel.plan.chaos.since);
-    let Rules { active, limits, .. } = &mut Chaos::of(kernel).rules;
+    let Rules { active, limits, .. } =
+        &mut kernel.chaos.as_deref_mut().expect("a rule is active").rules;
     let active = &mut active[place];
     let restarts = active.rule.faults.iter().any(|fault| fault.may_restart());
     let is_spent = |limit| !limits.has_restart_left(limit, elapsed, active.rule.aim);
@@ -353,7 +371,7 @@ fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike>
     }
     let length = active.draw_span(active.rule.shortest..active.rule.longest);
     let end = at + length.min(in_microseconds(active.rule.over_by - at));
-    let Some(lasts) = limits.admit(active.rule.harm, at..end, longest_delay) else {
+    let Some(lasts) = limits.admit(&active.rule, at..end, &kernel.plan.chaos) else {
         return Vec::new();
     };
     limits.restarts += u64::from(restarts);
@@ -364,17 +382,28 @@ fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike>
             fault.disk_fault().is_some() && active.rule.faults.contains(&HostFault::Repair);
         let lasts =
             if is_repaired { Span::from_micros(lasts.as_micros().div_ceil(2)) } else { lasts };
-        let is_instant = matches!(
-            fault,
-            HostFault::Reset { .. }
-                | HostFault::Damage { .. }
-                | HostFault::Evict
-                | HostFault::Roam { .. }
-        );
-        let has_end = !is_instant && active.rule.over_by < Instant::NEVER;
+        let has_end = !is_instant(fault) && active.rule.over_by < Instant::NEVER;
         Strike { cue, fault, lasts: has_end.then_some(lasts) }
     };
     active.rule.faults.iter().map(strike).collect()
+}
+
+fn is_instant(fault: HostFault) -> bool {
+    use HostFault::{Damage, Evict, Reset, Roam};
+    matches!(fault, Reset { .. } | Damage { .. } | Evict | Roam { .. })
+}
+
+/// Whether the rule's strikes are failures that last, or cut the host off beside one.
+fn is_outage(rule: &Rule) -> bool {
+    use HostFault::{Clog, Firewall, HoldIn, HoldOut, HungDisk};
+    let counts = |&fault: &HostFault| match rule.harm {
+        Harm::Failure => !is_instant(fault),
+        _ => matches!(
+            fault,
+            Firewall { .. } | Clog { .. } | HoldIn | HoldOut { .. } | HungDisk { .. }
+        ),
+    };
+    rule.over_by < Instant::NEVER && rule.faults.iter().any(counts)
 }
 
 /// Fills in the peer, the connection or the file that one strike of a rule hits.

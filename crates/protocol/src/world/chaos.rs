@@ -29,6 +29,8 @@ pub struct ChaosPlan {
     pub syncs_installation: Option<(Instant, Instant)>,
     /// The longest that one delay may last, or a series of delays with little time between them.
     pub longest_delay: Span,
+    /// No row of outages lasts longer. It is `None` for a run from before that limit.
+    pub longest_outage: Option<Span>,
     pub restarts: Option<RestartLimit>,
     /// In order of `from`.
     pub rules: Vec<Rule>,
@@ -93,11 +95,11 @@ impl Rule {
 /// What limits a rule's strikes, besides the rule itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Harm {
-    /// Nothing limits them: they keep nothing waiting, or their host has the right to fail.
+    /// They keep nothing waiting, or their host has the right to fail. Only one that cuts it off is limited, as a failure's part.
     Nuisance,
     /// All of a host's delays together keep to [`ChaosPlan::longest_delay`].
     Delay,
-    /// A host has one at a time.
+    /// A host has one at a time, and a row of them keeps to [`ChaosPlan::longest_outage`].
     Failure,
 }
 

@@ -296,6 +296,7 @@ pub fn plans(scenario: &Scenario, seed: u64) -> Result<Vec<ChaosPlan>> {
             spares_first_steps: edition > Edition::UntilFormat11,
             syncs_installation,
             longest_delay,
+            longest_outage: (edition > Edition::UntilFormat11).then_some(bounds.longest_outage),
             restarts,
             rules,
         }

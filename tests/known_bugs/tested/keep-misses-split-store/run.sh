@@ -1,0 +1,58 @@
+#!/bin/bash
+# After a restore, two sweeps have one name, and `fleet stores` lists them as NAME@ID. `fleet retention --keep NAME@ID` (or 'NAME@*')
+# is confirmed with "unless its name matches", and that very store is deleted for good.
+# Cause: `Audit::stores` (crates/fleet/src/audit/stores.rs) cuts the name at "@" before it tries the patterns, so none with "@" can match.
+# Fix: try the patterns on NAME and on NAME@ID, also after the rival has gone.
+. "$(dirname "$(realpath "$0")")/../../lib/alone.sh"
+. "$(dirname "$(realpath "$0")")/../../lib/common.sh"
+command -v etcd >/dev/null || unsure "needs etcd"
+
+# A small fleet of separate processes: kN is a keeper, sN a shelf and wN a worker.
+cd "$W" || exit 2
+declare -A running
+PLAN=$W/plans/fleet.json
+cleanup() { halt "${!running[@]}"; cd /; rm -rf "$W"; }
+spawn() { local name=$1; shift; XDG_STATE_HOME=$W/state-$name setsid "$T" "$@" >>"$W/$name.log" 2>&1 </dev/null & running[$name]=$!; }
+start() {
+    local name
+    for name; do case $name in
+        k*) spawn "$name" fleet keeper "plans/keeper-$name.json" "$name" ;;
+        s*) spawn "$name" fleet shelf "plans/shelf-$name.json" "$name" --keep-free-mib 1 ;;
+        w*) spawn "$name" worker --fleet plans/worker.json --cache "$name" --jobs 2 ;;
+    esac; done
+}
+halt() { local name; for name; do kill -KILL -- "-${running[$name]}"; wait "${running[$name]}"; unset "running[$name]"; done 2>/dev/null; sleep 0.3; }
+within() { local end=$((SECONDS + $1)); shift; until "$@"; do ((SECONDS < end)) || return 1; sleep 0.3; done; }
+await_whole() { within 90 t fleet status "$PLAN" || unsure "the fleet isn't whole: $(said 8)"; }
+# found KEEPERS SHELVES [OPTIONS OF THE PLAN]
+found() {
+    local keepers=$(seq -f 'k%g' "$1") shelves=$(seq -f 's%g' "$2"); shift 2
+    sites() { local it; for it in $1; do echo "$it=127.0.$2.${it#?}"; done | paste -sd,; }
+    t fleet plan plans --keepers "$(sites "$keepers" 1)" --shelves "$(sites "$shelves" 2)" "$@" || unsure "no plans: $(said)"
+    start $keepers $shelves; await_whole
+}
+sweep() { local store=$1 seeds=$2; shift 2; t sweep "${SCENARIO:-scenario/s.yaml}" --seeds "$seeds" --fleet "$PLAN" --store "$store" "$@"; }
+finished() { timeout 100 "$T" results "$1" --fleet "$PLAN" --json 2>/dev/null | grep -c '"outcome"'; }
+# A keeper's backup, as docs/servers.md describes it.
+back_up() { local name; for name; do rm -rf "$name.backup"; mkdir "$name.backup"; cp -a "$name"/{journal,inputs,keeper-of-*} "$name.backup"; done; }
+restore() { local name; for name; do rm -rf "$name"; cp -a "$name.backup" "$name"; done; }
+printf 'general: { stop_time: 2s }\nhosts:\n  one:\n    processes: [{ path: /bin/echo, args: [hello] }]\n' >scenario/s.yaml
+
+found 1 2
+sed s/hello/other/ scenario/s.yaml >scenario/other.yaml
+back_up k1
+for store in release control; do sweep $store 1..1 || unsure "$(said)"; done
+halt k1; restore k1; start k1
+for store in release control; do XDG_STATE_HOME=$W/colleague SCENARIO=scenario/other.yaml sweep $store 1..1 || unsure "$(said)"; done
+# The first user's receipts bring the first two sweeps back.
+names() { t fleet stores "$PLAN" || unsure "$(said)"; grep -o "^$1[^ ]*" "$W/out"; }
+precious=$(names release@ | head -1)
+[ -n "$precious" ] && [ "$(finished "$precious")" = 1 ] || unsure "the name isn't split: $(said 5)"
+sleep 2
+t fleet retention "$PLAN" --delete-after 1s --keep "$precious" --keep control || { [ $rc = 2 ] && gone "it is refused: $(said)"; unsure "$(said)"; }
+confirmed=$(said)
+within 60 eval '[ "$(names release | wc -l)" -lt 2 ]' || unsure "the retention deletes nothing"
+sleep 2
+[ "$(names control@ | wc -l)" = 2 ] || unsure "control: a plain name keeps nothing either"
+[ "$(finished "$precious")" = 1 ] && gone "the store is kept"
+bug "\"$confirmed\", and $precious has been deleted"

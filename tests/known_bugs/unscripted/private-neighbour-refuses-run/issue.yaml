@@ -1,0 +1,3 @@
+gravity: 2
+kind: false failure
+summary: "A private file beside the scenario can have runs refused."

@@ -1,0 +1,3 @@
+gravity: 3
+kind: false failure
+summary: "A sick machine's first failure becomes `NONDETERMINISTIC`."

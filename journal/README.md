@@ -29,6 +29,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Only past work decides that a host is counted](past-work.md): no exemptions, and ticks as a true bound.
 - [Making a key is no spin](work-limit.md): a higher limit, what a real spinner pays for it, and runs that never search twice.
 - [A relay that counts its polls](empty-polls.md): remembered results, records in bulk, and the clock's fast path under metering.
+- [Paths that horizons choose](paths-that-horizons-choose.md): a fast path and its slow path keep the same books.
 
 ## The simulated kernel
 
@@ -57,6 +58,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Links that fill, and are shared](links.md): queues whose packets' times are fixed when they are queued.
 - [Interfaces and routes as data](routes.md): Linux's tables, tunnels, and random requests as the oracle.
 - [Multicast, NAT and other queues](multicast-and-nat.md): work between hosts, in a design that has only hosts.
+- [Finding the holder of an added address](address-resolution.md): by packets, which meet every fault.
+- [A NAT's state for each connection](nat-connections.md): compared with Linux's netfilter.
 
 ## Speed
 
@@ -93,6 +96,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What the fixes cost against `f1768f9`](cost-against-f1768f9.md): Driftnet, real servers and a sweep.
 - [What changed in `77cac5d`](changes-of-77cac5d.md): its changelog, with every cost.
 - [Measuring, and what didn't help](performance.md): timing the steady state, the profiler, and the figures before packing.
+- [A ladder of plans](ladder-of-plans.md): no shortcut or cached note costs a run its result.
+- [Merged pages in the page cache](merged-pages-in-the-page-cache.md): counting memory as Linux does.
 
 ## Finding a bug and its cause
 
@@ -128,6 +133,9 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Two nights](two-nights.md): what a report could and could not tell, and what hid a new bug.
 - [The runs that a hunt owes](owed-runs.md): where a chosen run is recorded, and when to stop choosing.
 - [Futures by strikes](futures-by-strikes.md): how `explain` leaves out a fault, whatever set it off.
+- [What wasn't judged hasn't passed](unjudged.md): controls that seek the evidence, and what each costs.
+- [Spans that come again, or never end](spans-that-come-again.md): one rule for measures.
+- [What a fork freezes](what-a-fork-freezes.md): each draw is a seed's own, or is named.
 
 ## Many machines
 
@@ -152,6 +160,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Deleting from a ledger that only grows](deleting-stores.md): deletions that absorb facts, compaction, and freeing shared inputs.
 - [Whose receipts](whose-receipts.md): receipts belong to an authority, and how earlier ones are proved.
 - [What is whole](what-is-whole.md): "whole" as evidence, and whose fault a failed read is.
+- [In doubt, keep the store](in-doubt-keep-the-store.md): deletions and retentions through rollbacks, with a model.
+- [What a whole fleet is, whose date counts, and who pays](fleet-health.md).
 
 ## Testing Tidelock
 
@@ -171,6 +181,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Reproductions that can no longer run](stale-reproductions.md): the test that now covers the subject of each.
 - [The time that builds and CI take](ci.md): a quick shim, a shared guided one, and one queue of tests.
 - [Replaced tests](replaced-tests): each test whose expectation changed with formats 10 and 11, and what its second reader found.
+- [Tests that failed by chance](chance-failures.md): nine causes, two of them in the product.
 
 ## Using it, and reading it
 

@@ -4,7 +4,7 @@
 
 **Cause.** The entry quoted the report's gist, and any part of a line matches.
 
-**Fix.** Every printed entry has `evidence`, a fingerprint that must be equal. See [evidence](../evidence.md).
+**Fix.** Every printed entry has `evidence`, a fingerprint that must be equal. See [evidence](../title-and-evidence.md).
 
 **Test.** Every test in `different_bugs.rs`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The pattern for UBSan took `12.0.0.1:46922: runtime error` for a file and a line, so no frame was read.
 
-**Fix.** A file's name ends with a letter, and the frames are read whatever the line itself names. See [evidence](../evidence.md).
+**Fix.** A file's name ends with a letter, and the frames are read whatever the line itself names. See [evidence](../title-and-evidence.md).
 
 **Test.** `panics_of_go` in `different_bugs.rs`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Go's frames aren't indented, and passed for prose.
 
-**Fix.** They count as a stack here too, and the entry has the fingerprint of the evidence. See [evidence](../evidence.md).
+**Fix.** They count as a stack here too, and the entry has the fingerprint of the evidence. See [evidence](../title-and-evidence.md).
 
 **Test.** `panics_of_go` in `different_bugs.rs`.
 

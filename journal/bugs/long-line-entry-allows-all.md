@@ -4,7 +4,7 @@
 
 **Cause.** Only those were quoted.
 
-**Fix.** The entry's `evidence` covers the whole line, and it quotes as much as a title does. See [evidence](../evidence.md).
+**Fix.** The entry's `evidence` covers the whole line, and it quotes as much as a title does. See [evidence](../title-and-evidence.md).
 
 **Test.** `exceptions_of_python` in `different_bugs.rs`.
 

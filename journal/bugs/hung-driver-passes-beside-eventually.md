@@ -6,7 +6,7 @@
 
 **Fix.** If no driver has been started for a whole `duration`, those that are left are treated as `anytime_` commands: the faults end, they get a minute or until the third `duration` is over, and one that is still running is overdue.
 
-**Test.** `test_commands::a_driver_that_hangs_only_now_and_then_fails_beside_an_eventually_too`. Its slow twin, which takes five minutes, used to fail its sweep.
+**Test.** `test_commands::a_driver_that_hangs_only_now_and_then_fails_beside_an_eventually_too`. Its slow twin, which takes five minutes, passes.
 
 **Cost.** Such runs last up to one `duration` longer. The composer's bytes have changed, and so have the digests of its runs.
 

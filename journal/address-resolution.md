@@ -25,7 +25,7 @@ A notice that crosses a partition now causes at most a question, which the parti
 | whether an announcement makes an entry | No, as by Linux's `arp_accept` of 0. It would spare the first round trip, but a new client would then spend 8 s on a holder that has gone, where Linux finds the remaining one at once |
 | who announces | Linux leaves that to programs, which need packet sockets, and we have none. So adding an address announces it five times, as keepalived does. One that nobody else has ever had needs no announcement, so hosts that each add their own address cost no packets |
 | who asks for a client in another subnet | The client itself, since the network has no routers. A NAT asks for its hosts |
-| two LANs with the same address | A claimant on the sender's LAN comes first |
+| two LANs with the same address | A claimant on the sender's LAN comes first, [while it answers](bugs/dead-claim-hides-backup.md) |
 
 ## The oracle
 

@@ -101,6 +101,17 @@ serve) echo $2 > name; busybox httpd ;;
 ask) for second in $(seq 58); do (timeout 0.9 busybox wget -qO- http://$2/name 2> /dev/null || echo nobody) & sleep 1; done | uniq ;;
 esac"#;
 
+/// An edge with a bandwidth joins the nodes 0 and 1.
+const TWO_SITES: &str = "network:
+  graph:
+    type: gml
+    inline: |
+      graph [
+        node [ id 0 ] node [ id 1 ]
+        edge [ source 0 target 0 latency \"1 ms\" ] edge [ source 1 target 1 latency \"1 ms\" ]
+        edge [ source 0 target 1 latency \"5 ms\" bandwidth \"20 Mbit\" ]
+      ]";
+
 /// Each of `a` and `b` has its `commands` after the server has begun. Returns what each kind of client hears.
 fn fail_over(address: &str, commands: [&str; 2], rest: &str) -> [String; 3] {
     let [a, b] = commands.map(|commands| {
@@ -120,15 +131,7 @@ fn fail_over(address: &str, commands: [&str; 2], rest: &str) -> [String; 3] {
   far: {{ ip_addr: 12.0.1.1, network_node_id: 1, lan: other, {ask} }}
   router: {{ nat: symmetric, network_node_id: 0 }}
   home: {{ behind: router, network_node_id: 0, {ask} }}
-network:
-  graph:
-    type: gml
-    inline: |
-      graph [
-        node [ id 0 ] node [ id 1 ]
-        edge [ source 0 target 0 latency \"1 ms\" ] edge [ source 1 target 1 latency \"1 ms\" ]
-        edge [ source 0 target 1 latency \"5 ms\" bandwidth \"20 Mbit\" ]
-      ]
+{TWO_SITES}
 {rest}"
     );
     let bench = run(FAILOVER, &scenario);
@@ -191,6 +194,48 @@ esac";
     let moves = "faults: [{ do: move, hosts: guest, behind: router, at: 2s }]";
     let bench = run(script, &format!("hosts: {{ {hosts} }}\n{moves}"));
     assert!(bench.output("run", "guest", "stdout").contains("1 received"));
+}
+
+#[test]
+fn a_firewall_beyond_an_edge_tells_the_holders_of_a_virtual_address_apart() {
+    let script = r#"exec python3 -c 'import os, select, socket, sys, time
+name, udp = sys.argv[1], socket.socket(type=socket.SOCK_DGRAM)
+if name == "client":
+    udp.bind(("", 7))
+    while select.select([udp], [], [], 9)[0]:
+        print(udp.recv(9).decode())
+else:
+    os.system("ip addr add 12.0.0.200/24 dev eth0")
+    udp.bind(("12.0.0.200", 7))
+    time.sleep(3)
+    udp.sendto(name.encode(), ("client", 7))' $1"#;
+    let processes = "processes: [{ path: sh, args: '/scenario/script.sh {name}' }]";
+    for (target, heard) in [("a", "b\n"), ("b", "a\n")] {
+        let scenario = format!(
+            "hosts:
+  a: {{ network_node_id: 0, {processes} }}
+  b: {{ network_node_id: 0, {processes} }}
+  client: {{ network_node_id: 1, {processes} }}
+faults: [{{ do: firewall, hosts: client, peers: {target}, at: 2s }}]
+{TWO_SITES}"
+        );
+        assert_eq!(run(script, &scenario).output("run", "client", "stdout"), heard);
+    }
+}
+
+#[test]
+fn a_host_with_no_lan_claims_only_the_addresses_of_its_own_subnet() {
+    let sleep = "processes: [{ path: sleep, args: '1' }]";
+    let records = |address: &str| {
+        let processes = format!("[{{ path: ip, args: 'addr add {address}/32 dev eth0' }}]");
+        let hosts = format!(
+            "h: {{ ip_addr: 12.0.0.1, lan: none, processes: {processes} }}, other: {{ count: 50, lan: none, {sleep} }}"
+        );
+        let bench = run("", &format!("hosts: {{ {hosts} }}"));
+        let found = bench.tidelock("verify run --json").expect(0).stdout;
+        serde_json::from_str::<Value>(&found).unwrap()["records"].as_u64().unwrap()
+    };
+    assert_eq!(records("12.0.0.200"), records("10.90.0.20") + 2 * 50);
 }
 
 #[test]

@@ -178,10 +178,11 @@ impl<'a> Alone<'a> {
         self.trace_with_payloads().is_none()
     }
 
-    /// No trace has all that an edge of the graph is handed, which is a packet and the host that it is meant for.
+    /// No trace has all that an edge of the graph is handed and hands on, which is a packet with its sender and receiver.
     fn trace_with_payloads(&self) -> Option<&'a Run> {
-        let is_edge = self.host.index() >= self.original.recipe.scenario.host_count();
-        self.original.trace().filter(|run| run.manifest().payloads && !is_edge)
+        let has_edges =
+            self.original.manifest().hosts.len() > self.original.recipe.scenario.host_count();
+        self.original.trace().filter(|run| run.manifest().payloads && !has_edges)
     }
 
     /// Finds the packets that reach the host before `until`, and leaves them in the cache.

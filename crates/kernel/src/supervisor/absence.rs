@@ -29,10 +29,10 @@ pub fn end(kernel: &mut Kernel) {
     }
 }
 
-/// `eth0` has got `address`, or has lost it. The world knows of the host's own addresses.
+/// `eth0` has got `address`, or has lost it.
 pub fn claim(kernel: &mut Kernel, address: IpAddr, is_new: bool) {
     let is_held = kernel.network.stack.routing().is_on_ethernet(address);
-    if is_held == is_new && kernel.world.host_at(address) != Some(kernel.host) {
+    if is_held == is_new && kernel.network.may_claim(address) {
         for host in kernel.network.hosts_in_reach() {
             notice::send(kernel, host, Notice::Claim { address, is_held });
         }

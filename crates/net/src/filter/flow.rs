@@ -21,6 +21,8 @@ pub struct Flow {
     pub way: Direction,
     /// The host at the other end of this hop.
     pub peer: HostId,
+    /// The `peer`, or the host beyond it if that is an edge.
+    pub neighbour: HostId,
     pub is_tcp: bool,
     pub local_port: u16,
     pub remote: SocketAddr,
@@ -53,7 +55,14 @@ impl FlowReader {
             Direction::In => (to, SocketAddr::new(header.source, from)),
             _ => (from, SocketAddr::new(header.destination, to)),
         };
-        Some(Flow { way, peer, is_tcp: header.protocol == wire::TCP, local_port, remote })
+        Some(Flow {
+            way,
+            peer,
+            neighbour: peer,
+            is_tcp: header.protocol == wire::TCP,
+            local_port,
+            remote,
+        })
     }
 
     /// A fragment that overtakes its first shows no port to be held by, and reassembly may give it up before the

@@ -8,7 +8,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use core::net::{IpAddr, Ipv6Addr};
 
-use tidelock_protocol::world::{link_local_for, network};
+use tidelock_protocol::world::{ipv4_for, link_local_for, network};
 use tidelock_protocol::{HostId, Instant};
 
 use super::resolution::Cache;
@@ -66,10 +66,17 @@ impl Node<'_> {
         self.world.hosts().filter(|&other| self.is_in_reach(other)).collect()
     }
 
-    /// The addresses that this host's programs have added.
+    /// Whether other hosts are to find `address` here once a program has added it. The world knows of the host's own
+    /// addresses. A host with no LAN, like one on the Internet, attracts only the packets for its own subnets.
+    pub fn may_claim(&self, address: IpAddr) -> bool {
+        self.world.host_at(address) != Some(self.host)
+            && (self.has_lan || self.is_for_network(Some(address), address))
+    }
+
+    /// The addresses that this host has claimed.
     pub fn own_claims(&self) -> Vec<IpAddr> {
         let all = self.stack.routing().addresses_on(ETHERNET_INDEX).map(|address| address.local);
-        all.filter(|&address| self.world.host_at(address) != Some(self.host)).collect()
+        all.filter(|&address| self.may_claim(address)).collect()
     }
 
     /// `host` has added `address`, or has given it up.
@@ -80,14 +87,51 @@ impl Node<'_> {
         } else {
             claimants.remove(&host);
         }
+        // A host behind this NAT may announce nothing, since it hears of no claim outside.
+        if self.is_inside(host)
+            && self.claims().cache.holder_of(address).is_some_and(|it| !self.is_inside(it))
+            && self.claimants(address, true).contains(&host)
+        {
+            self.claims().cache.forget_holder(address);
+        }
     }
 
-    /// The hosts that have claimed `address`: those on the LAN, or else any in reach, if the network is to find it.
+    /// The hosts that have claimed `address`: those on the LAN, and any others in reach if the network is to find it.
+    /// A NAT heeds only those on the side where the address belongs.
     pub(super) fn claimants(&self, address: IpAddr, is_for_network: bool) -> Vec<HostId> {
         let all = self.claims.iter().filter_map(|claims| claims.claimants.get(&address)).flatten();
-        let (near, far): (Vec<_>, _) = (all.copied().filter(|&host| self.is_in_reach(host)))
-            .partition(|&host| self.share_lan(self.host, host));
-        if near.is_empty() && is_for_network { far } else { near }
+        let mut all = Vec::from_iter(all.copied().filter(|&host| self.is_in_reach(host)));
+        if self.nat.is_some() && !all.is_empty() {
+            let is_inner = self.is_inner(address, &all);
+            all.retain(|&host| self.is_inside(host) == is_inner);
+        }
+        all.retain(|&host| is_for_network || self.share_lan(self.host, host));
+        all
+    }
+
+    /// The claimants on the LAN, which come before all others for as long as one of them answers.
+    pub(super) fn near_claimants(&self, address: IpAddr) -> Vec<HostId> {
+        self.claimants(address, false)
+    }
+
+    /// Whether `host` is behind this one.
+    pub(super) fn is_inside(&self, host: HostId) -> bool {
+        self.gateway_of(host) == Some(self.host)
+    }
+
+    /// Whether this NAT looks for `address` behind itself. It does if the host whose address that is is there. If no host
+    /// in reach has been given the address, it does if a host there has claimed it, or is in its subnet.
+    fn is_inner(&self, address: IpAddr, claimants: &[HostId]) -> bool {
+        let v4 = ipv4_for(address);
+        if let Some(owner) = self.first_owner(address).filter(|&it| v4 == Some(self.address_of(it)))
+        {
+            return self.is_inside(owner);
+        }
+        let mut inside = self.world.hosts().filter(|&host| self.is_inside(host));
+        inside.any(|host| {
+            claimants.contains(&host)
+                || v4.is_some_and(|v4| network::share_subnet(v4, self.address_of(host)))
+        })
     }
 
     pub(super) fn is_claimed(&self, address: IpAddr) -> bool {
@@ -108,9 +152,19 @@ impl Node<'_> {
             .or_else(|| self.claimants(address, true).first().copied())
     }
 
-    /// A program has added `address`. Other hosts need to be told only if they may take it to be another's. Flush afterwards.
+    /// The host that `address` stands for in a packet which this one exchanges with `neighbour`.
+    pub(super) fn other_end(&self, address: IpAddr, neighbour: HostId) -> Option<HostId> {
+        let claimants = self.claims.as_ref().and_then(|claims| claims.claimants.get(&address));
+        let has_address = claimants.is_some_and(|claimants| claimants.contains(&neighbour))
+            || self.world.host_at(address) == Some(neighbour);
+        if has_address { Some(neighbour) } else { self.holder_of(address) }
+    }
+
+    /// A program has added `address`. Other hosts need to be told only if they may take it to be another's, which a
+    /// newcomer to a NAT's side can't rule out. Flush afterwards.
     pub fn announce(&mut self, now: Instant, address: IpAddr) {
-        if !self.claims().has_heard_of(address) && self.world.host_at(address).is_none() {
+        let is_first = !self.claims().has_heard_of(address) && !self.has_changed_sides();
+        if is_first && self.world.host_at(address).is_none() {
             self.claims().unannounced.insert(address, now);
             return;
         }

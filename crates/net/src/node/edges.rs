@@ -6,7 +6,6 @@ use alloc::vec::Vec;
 use tidelock_protocol::{HostId, Instant};
 
 use super::{Node, Outside};
-use crate::wire::IpHeader;
 
 impl Node<'_> {
     pub(super) fn is_edge(&self, host: HostId) -> bool {
@@ -19,20 +18,20 @@ impl Node<'_> {
         self.world.edge_between([source, peer], self.first_edge?)
     }
 
-    /// The host that has sent a packet which `source` has handed to this one.
+    /// Returns the packet in what `source` has handed to this host, with its sender and its receiver.
     #[inline]
-    pub(super) fn origin(&self, source: HostId, packet: &[u8]) -> HostId {
-        let by_address = || self.holder_of(IpHeader::parse(packet)?.0.source);
-        self.is_edge(source).then(by_address).flatten().unwrap_or(source)
-    }
-
-    /// Returns the packet in what has reached this host, and the host that the packet is meant for.
-    #[inline]
-    pub(super) fn without_receiver<'p>(&self, bytes: &'p [u8]) -> (&'p [u8], HostId) {
-        match bytes.split_last_chunk().filter(|_| self.is_edge(self.host)) {
-            Some((packet, &receiver)) => (packet, HostId(u32::from_le_bytes(receiver))),
-            None => (bytes, self.host),
+    pub(super) fn without_ends<'p>(
+        &self,
+        source: HostId,
+        bytes: &'p [u8],
+    ) -> (&'p [u8], [HostId; 2]) {
+        if (self.is_edge(source) || self.is_edge(self.host))
+            && let Some((rest, &receiver)) = bytes.split_last_chunk()
+            && let Some((packet, &sender)) = rest.split_last_chunk()
+        {
+            return (packet, [sender, receiver].map(|end| HostId(u32::from_le_bytes(end))));
         }
+        (bytes, [source, self.host])
     }
 
     /// This host is an edge, which the packets that are due have crossed.
@@ -43,15 +42,16 @@ impl Node<'_> {
             && label.crossed <= now
         {
             self.inbound.pop_into(&mut packet);
+            self.sender = label.origin;
             self.send(now, (label.receiver, None), &packet, outside);
         }
         self.packet = packet;
     }
 }
 
-/// What an edge is handed: a packet, and then the host that its sender means it for. The packet's addresses don't show
-/// that host if it is a router, or if the sender moves before the packet has crossed.
+/// What an edge is handed, and hands on: a packet, and then its sender and its receiver. The packet's addresses don't
+/// show a router, nor which of several hosts with one address is meant, nor a receiver that moves meanwhile.
 #[inline(never)]
-pub(super) fn with_receiver(packet: &[u8], receiver: HostId) -> Vec<u8> {
-    [packet, &receiver.0.to_le_bytes()].concat()
+pub(super) fn with_ends(packet: &[u8], [sender, receiver]: [HostId; 2]) -> Vec<u8> {
+    [packet, &sender.0.to_le_bytes(), &receiver.0.to_le_bytes()].concat()
 }

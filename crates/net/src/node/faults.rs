@@ -5,7 +5,6 @@
 
 use alloc::vec::Vec;
 use core::iter::successors;
-use core::net::IpAddr;
 
 use tidelock_protocol::world::strike::{Direction, Flows, Peers};
 use tidelock_protocol::world::{HostFault, Path, network};
@@ -75,7 +74,7 @@ impl Node<'_> {
     fn connections(&self, peers: Peers, flows: Flows) -> Vec<OpenConnection> {
         let mut all = self.stack.open_connections();
         all.retain(|OpenConnection { local, remote, .. }| {
-            self.stands_for(remote.ip(), peers)
+            self.stands_for(self.holder_of(remote.ip()), peers)
                 && [local, remote].iter().any(|end| flows.ports.contains(end.port()))
         });
         match (flows.connection, all.len()) {
@@ -84,10 +83,10 @@ impl Node<'_> {
         }
     }
 
-    /// Whether `address` is that of one of `peers`, or of another NAT that hides one from this host. Like
+    /// Whether the `owner` of an address is one of `peers`, or another NAT that hides one from this host. Like
     /// a real firewall, ours can't tell apart the hosts that share a NAT's address.
-    fn stands_for(&self, address: IpAddr, peers: Peers) -> bool {
-        let Some(owner) = self.holder_of(address).filter(|&owner| owner != self.host) else {
+    fn stands_for(&self, owner: Option<HostId>, peers: Peers) -> bool {
+        let Some(owner) = owner.filter(|&owner| owner != self.host) else {
             return false;
         };
         let gateway = |host| self.gateway_of(host);
@@ -98,7 +97,7 @@ impl Node<'_> {
     }
 
     fn is_aimed_at(&self, rule: &Rule, flow: &Flow) -> bool {
-        let Flow { way, peer, is_tcp, local_port, remote } = *flow;
+        let Flow { way, peer, neighbour, is_tcp, local_port, remote } = *flow;
         let Some((peers, direction, flows)) = rule.fault.traffic() else {
             return match rule.fault {
                 HostFault::HoldIn => way == Direction::In,
@@ -110,7 +109,8 @@ impl Node<'_> {
             Some(connection) => is_tcp && connection == (local_port, remote),
             None => {
                 (flows.ports.contains(local_port) || flows.ports.contains(remote.port()))
-                    && (peers.contains(peer) || self.stands_for(remote.ip(), peers))
+                    && (peers.contains(peer)
+                        || self.stands_for(self.other_end(remote.ip(), neighbour), peers))
             }
         };
         [way, Direction::Both].contains(&direction) && has_ends()

@@ -5,11 +5,13 @@
 use alloc::vec::Vec;
 use core::net::IpAddr;
 
+use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::strike::Direction;
 use tidelock_protocol::{HostId, Instant};
 
 use super::{Node, Outside};
 use crate::nat::SSDP_GROUP;
+use crate::wire::IpHeader;
 
 impl Node<'_> {
     /// A subnet's broadcast is for the hosts that have an address in it. A copy that a fault holds up or duplicates
@@ -64,6 +66,11 @@ impl Node<'_> {
                 return hops.iter().for_each(|&(peer, _)| self.discard(peer, packet, why, outside));
             }
         };
+        let is_multicast =
+            IpHeader::parse(packet).is_some_and(|(header, _)| header.destination.is_multicast());
+        if hops.len() > 1 && !is_multicast {
+            outside.record(&Record::Event(Event::Broadcast { copies: hops.len() as u32 }));
+        }
         hops.retain(|(peer, flow)| {
             self.propagate(now, up, (*peer, flow.as_ref()), packet, outside)
         });

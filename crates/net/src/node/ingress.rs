@@ -51,12 +51,12 @@ impl Node<'_> {
     pub(super) fn intercepts(
         &mut self,
         now: Instant,
-        Inbound { source, sequence, .. }: Inbound,
+        Inbound { source, sequence, origin, .. }: Inbound,
         outside: &mut impl Outside,
     ) -> bool {
         let packet = self.inbound.front(&mut self.packet);
         let flow = self.filter.get_or_insert_default().flows.read(Direction::In, source, packet);
-        let Some(flow) = flow else { return false };
+        let Some(flow) = flow.map(|flow| Flow { neighbour: origin, ..flow }) else { return false };
         let unheld = match self.meet(now, &flow, outside) {
             Action::Pass => now,
             Action::HoldUntil(end) => end,

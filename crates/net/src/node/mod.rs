@@ -69,6 +69,8 @@ struct Inbound {
     crossed: Instant,
     source: HostId,
     sequence: u64,
+    /// The `source`, unless that is an edge.
+    origin: HostId,
     /// This host, unless it is an edge.
     receiver: HostId,
 }
@@ -77,6 +79,8 @@ pub struct Node<'a> {
     pub stack: Stack,
     world: World<'a>,
     host: HostId,
+    /// Whose packet is being sent: this host's, unless it is an edge.
+    sender: HostId,
     steady: Steady,
     is_down: bool,
     /// The host runs no programs, and what it passes on can't wait.
@@ -133,6 +137,7 @@ impl<'a> Node<'a> {
             stack: Stack::attached(attachment, random("ports")),
             world,
             host,
+            sender: host,
             steady: Steady::new(&world, host),
             is_down: false,
             is_router: nat.is_some() || is_edge,
@@ -224,8 +229,7 @@ impl<'a> Node<'a> {
     pub fn arrive(&mut self, envelope: Envelope, packet: &[u8], outside: &mut impl Outside) {
         let Envelope { arrival, sequence, source, .. } = envelope;
         let rate = |link: Link| link.down_bits_per_second;
-        let (packet, receiver) = self.without_receiver(packet);
-        let origin = self.origin(source, packet);
+        let (packet, [origin, receiver]) = self.without_ends(source, packet);
         let down = match self.recalls.take(source, sequence) {
             Some(why) => Err(why),
             None if self.is_down || !self.stack.routing().has_link() => Err(Dropped::HostDown),
@@ -234,8 +238,9 @@ impl<'a> Node<'a> {
                 self.steady.carry((&self.world, self.host), &mut self.downlink, arrival, load, rate)
             }),
         };
-        let label = |down: Crossing| Inbound { crossed: down.end, source, sequence, receiver };
-        let dropped = down.and_then(|down| self.take_in(label(down), origin, packet)).err();
+        let label =
+            |down: Crossing| Inbound { crossed: down.end, source, sequence, origin, receiver };
+        let dropped = down.and_then(|down| self.take_in(label(down), packet)).err();
         let length = packet.len() as u16;
         let (ports, down) = (ports_of(packet), down.ok());
         let received = Received { source, ports, sequence, length, arrival, down, dropped };
@@ -248,7 +253,7 @@ impl<'a> Node<'a> {
     /// Keeps a packet for the time at which it has crossed the downlink. A NAT translates it at once,
     /// as of that time, so that the record of its arrival can say whether the NAT dropped it.
     #[inline]
-    fn take_in(&mut self, label: Inbound, origin: HostId, packet: &[u8]) -> Result<(), Dropped> {
+    fn take_in(&mut self, label: Inbound, packet: &[u8]) -> Result<(), Dropped> {
         if Discovery::is_in(packet) {
             self.inbound.push(label, &[packet]);
             return Ok(());
@@ -256,9 +261,9 @@ impl<'a> Node<'a> {
         if self.firewall.as_mut().is_some_and(|firewall| !firewall.admits(label.crossed, packet)) {
             return Err(Dropped::Partition);
         }
-        let is_from_inside = self.nat.is_some() && self.gateway_of(origin) == Some(self.host);
-        let inner =
-            is_from_inside.then(|| places::inner_address(&self.world, self.address_of(origin)));
+        let is_from_inside = self.nat.is_some() && self.is_inside(label.origin);
+        let inner = is_from_inside
+            .then(|| places::inner_address(&self.world, self.address_of(label.origin)));
         let Some(nat) =
             self.nat.as_mut().filter(|_| self.stack.too_long_for_line(packet).is_none())
         else {
@@ -306,6 +311,7 @@ impl<'a> Node<'a> {
 
     /// Does what is due, and flushes.
     pub fn advance(&mut self, now: Instant, outside: &mut impl Outside) {
+        self.follow_link(now, outside);
         if self.filter.is_some() && self.moderated_until <= now {
             self.deliver_released(now, outside);
         }

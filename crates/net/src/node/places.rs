@@ -55,6 +55,11 @@ impl Node<'_> {
         self.places.gateways.get(&host).copied().unwrap_or_else(|| self.world.gateway(host))
     }
 
+    /// Whether this host has ever moved behind a NAT, or has left one.
+    pub(super) fn has_changed_sides(&self) -> bool {
+        self.places.gateways.contains_key(&self.host)
+    }
+
     pub(super) fn has_hosts_behind_nats(&self) -> bool {
         self.world.has_hosts_behind_nats() || !self.places.gateways.is_empty()
     }

@@ -3,6 +3,9 @@
 //! The first packet waits while the claimants are asked, and the first to answer is the *holder*. Its answer is trusted
 //! for a while. If the address is used after that, the holder is asked again, and is forgotten unless it answers. An
 //! announcement replaces the holder at once.
+//!
+//! Two LANs may each have a holder of their own. So the first question goes only to the claimants on the LAN, and an
+//! announcement from elsewhere only makes the host ask a holder on the LAN whether it is still there.
 
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
@@ -54,6 +57,10 @@ impl Cache {
 
     pub fn holder_of(&self, address: IpAddr) -> Option<HostId> {
         self.entries.get(&address)?.holder
+    }
+
+    pub fn forget_holder(&mut self, address: IpAddr) {
+        self.entries.entry(address).and_modify(|entry| entry.holder = None);
     }
 
     fn set_timer(&mut self, address: IpAddr, due: Option<Instant>) -> &mut Entry {
@@ -133,13 +140,16 @@ impl Node<'_> {
         Some(Resolution::Waiting)
     }
 
-    fn first_owner(&self, address: IpAddr) -> Option<HostId> {
+    pub(super) fn first_owner(&self, address: IpAddr) -> Option<HostId> {
         self.world.host_at(address).filter(|&owner| self.is_in_reach(owner))
     }
 
-    /// The hosts that may answer for an address that has an entry.
-    fn candidates(&self, address: IpAddr, is_for_network: bool) -> Vec<HostId> {
-        let mut all = self.claimants(address, is_for_network);
+    /// The hosts to ask for an address that has no holder.
+    fn candidates(&self, address: IpAddr, is_for_network: bool, is_first: bool) -> Vec<HostId> {
+        let mut all = self.near_claimants(address);
+        if all.is_empty() || !is_first {
+            all = self.claimants(address, is_for_network);
+        }
         all.extend(self.first_owner(address));
         all
     }
@@ -147,9 +157,10 @@ impl Node<'_> {
     fn probe(&mut self, now: Instant, address: IpAddr) {
         let entry = self.claims().cache.set_timer(address, Some(now + PROBE_INTERVAL));
         entry.probes_sent += 1;
+        let is_first = entry.probes_sent == 1;
         let asked = match (entry.holder, entry.is_for_network) {
             (Some(holder), _) => Vec::from([holder]),
-            (None, is_for_network) => self.candidates(address, is_for_network),
+            (None, is_for_network) => self.candidates(address, is_for_network, is_first),
         };
         for peer in asked {
             self.tell(peer, DiscoveryKind::Question, address);
@@ -172,6 +183,23 @@ impl Node<'_> {
                 if is_on_link && !self.is_router {
                     self.stack.report_host_unreachable(now, &packet);
                 }
+            }
+        }
+    }
+
+    /// Forgets all holders if `eth0` has lost its link since the last call, as Linux's `neigh_ifdown` does.
+    #[inline]
+    pub(super) fn follow_link(&mut self, now: Instant, outside: &mut impl Outside) {
+        if self.stack.take_link_loss() && self.claims.is_some() {
+            self.forget_holders(now, outside);
+        }
+    }
+
+    #[cold]
+    fn forget_holders(&mut self, now: Instant, outside: &mut impl Outside) {
+        for address in Vec::from_iter(self.claims().cache.entries.keys().copied()) {
+            for packet in self.claims().cache.settle(address, None, now) {
+                self.discard(self.host, &packet, Dropped::HostDown, outside);
             }
         }
     }
@@ -201,8 +229,16 @@ impl Node<'_> {
             DiscoveryKind::Announcement if !is_holder => {
                 // The notice of this claim comes later, if a fault has made the path quicker.
                 self.follow_claim(sender, target, true);
-                let Some((_, is_for_network)) = known else { return };
+                let Some((holder, is_for_network)) = known else { return };
                 if !self.claimants(target, is_for_network).contains(&sender) {
+                    return;
+                }
+                let near = self.near_claimants(target);
+                let keeps_to_lan = holder.map_or(!near.is_empty(), |holder| near.contains(&holder));
+                if keeps_to_lan && !near.contains(&sender) {
+                    if holder.is_some() && self.claims().cache.entries[&target].probes_sent == 0 {
+                        self.probe(now, target);
+                    }
                     return;
                 }
                 now

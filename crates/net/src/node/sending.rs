@@ -19,6 +19,7 @@ type Hop<'a> = (HostId, Option<&'a Flow>);
 impl Node<'_> {
     /// Sends what the stack has to send. Call it after using the stack.
     pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
+        self.follow_link(now, outside);
         self.filter.iter_mut().for_each(|filter| filter.release_outgoing(now));
         let (world, host) = (self.world, self.host);
         let rate = || world.link(host, now).up_bits_per_second;
@@ -180,10 +181,10 @@ impl Node<'_> {
             self.recalls.note(now, Leaving { left_at: up.end, destination, peer, sequence, path });
             let envelope =
                 Envelope { arrival: up.end + delay, sequence, source: self.host, destination };
-            if peer == destination {
+            if peer == destination && self.sender == self.host {
                 outside.send(envelope, bytes);
             } else {
-                outside.send(envelope, &edges::with_receiver(bytes, peer));
+                outside.send(envelope, &edges::with_ends(bytes, [self.sender, peer]));
             }
         }
         path.duplication.happens(&mut self.fate)

@@ -92,6 +92,7 @@ impl Routing {
             settings_of_new: settings,
             filters_sources: false,
             has_link: false,
+            has_lost_link: false,
             changes: Vec::new(),
         };
         routing.change_interface(LOOPBACK_INDEX, |loopback| loopback.is_up = true);
@@ -110,7 +111,7 @@ impl Routing {
         self.remove_routes(|route| route.hop.interface == ETHERNET_INDEX && route.is_default());
         self.remove_addresses(|address| address.interface == ETHERNET_INDEX);
         (self.path_mtus, self.path_mtu_ends) = Default::default();
-        (self.attachment, self.attaches_at) = (attachment, back);
+        (self.attachment, self.attaches_at, self.has_lost_link) = (attachment, back, true);
         self.expire(now);
     }
 

@@ -79,6 +79,8 @@ pub struct Routing {
     filters_sources: bool,
     /// Whether `eth0` is up and has a carrier.
     has_link: bool,
+    /// Whether `eth0` has lost its link or has moved, since that was last asked.
+    has_lost_link: bool,
     attachment: Attachment,
     /// By [`Route::key`], and then in the order in which they are tried.
     routes: Vec<Route>,
@@ -114,6 +116,11 @@ impl Routing {
         self.has_link
     }
 
+    #[inline]
+    pub(crate) fn take_link_loss(&mut self) -> bool {
+        core::mem::take(&mut self.has_lost_link)
+    }
+
     pub(crate) fn take_changes(&mut self) -> Vec<Change> {
         core::mem::take(&mut self.changes)
     }
@@ -125,7 +132,9 @@ impl Routing {
     /// Renews all that is derived from the tables. Every change must be followed by it.
     pub(crate) fn settle(&mut self) {
         self.latest.set(None);
+        let had_link = self.has_link;
         self.has_link = self.interface(ETHERNET_INDEX).is_some_and(Interface::is_running);
+        self.has_lost_link |= had_link && !self.has_link;
         self.exceptions = self.find_exceptions();
         let Attachment { v4, v6, .. } = self.attachment;
         let own = |address| Some(address).filter(|&address| self.owner_of(address).is_some());

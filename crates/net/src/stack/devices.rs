@@ -92,6 +92,11 @@ impl Stack {
         })
     }
 
+    #[inline]
+    pub(crate) fn take_link_loss(&mut self) -> bool {
+        self.routing.take_link_loss()
+    }
+
     pub fn interface_counters(&self, index: u32) -> InterfaceCounters {
         match index {
             LOOPBACK_INDEX => self.counters.loopback,

@@ -16,19 +16,19 @@ use crate::support::{Bytes, Network, address, bound, link, to};
 const SERVERS: usize = 3;
 /// Each client, and the host that resolves addresses for it.
 const CLIENTS: [(usize, usize); 3] = [(3, 3), (4, 4), (6, 5)];
-const NAT: usize = 5;
+pub const NAT: usize = 5;
 const HALF_SECOND: Span = Span::from_millis(500);
 /// An answer is trusted for 30 s, the first probe comes 5 s later, and three take 3 s.
 const MOST_SECONDS_TO_FORGET: u32 = 40;
 
-fn network() -> Network {
+pub fn network() -> Network {
     let mut plans = vec![host(None, None); NAT];
     plans.extend([host(Some(CONE), None), host(None, Some(NAT))]);
     Network::with_plans(1, &Vec::from_iter(plans.into_iter().map(|plan| (link(5, 100), plan))))
 }
 
 /// Adds or deletes an address, and tells the other hosts as a kernel does.
-fn claim(network: &mut Network, host: usize, local: IpAddr, bits: u8, is_held: bool) {
+pub fn claim(network: &mut Network, host: usize, local: IpAddr, bits: u8, is_held: bool) {
     let now = network.now;
     _ = network.stack(host).reconfigure(now, |routing| match is_held {
         true => routing.add_address(Address::new(ETHERNET_INDEX, local, bits), true),
@@ -43,7 +43,7 @@ fn claim(network: &mut Network, host: usize, local: IpAddr, bits: u8, is_held: b
     }
 }
 
-fn set_link(network: &mut Network, host: usize, is_up: bool) {
+pub fn set_link(network: &mut Network, host: usize, is_up: bool) {
     let (now, v6) = (network.now, network.v6(host, 0).ip());
     network.stack(host).reconfigure(now, |routing| {
         routing.change_interface(ETHERNET_INDEX, |ethernet| ethernet.is_up = is_up);

@@ -7,6 +7,7 @@ mod claims;
 mod crowds;
 mod datagrams;
 mod dns;
+mod holders;
 mod hostile;
 mod links;
 mod nat_on_linux;

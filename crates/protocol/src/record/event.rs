@@ -337,6 +337,11 @@ pub enum Event<'a> {
         process: u32,
         program: &'a str,
     },
+    /// The host's next `copies` packets are one broadcast, and share a crossing of the uplink. Its address doesn't show
+    /// that, since a subnet that programs have added may end at any address.
+    Broadcast {
+        copies: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

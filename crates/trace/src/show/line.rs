@@ -197,6 +197,7 @@ impl Line<'_> {
             Event::Returns { is_new: true } => f.write_str("--- returns with a new identity ---"),
             Event::Returns { is_new: false } => f.write_str("--- returns ---"),
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
+            Event::Broadcast { copies } => write!(f, "--- a broadcast to {copies} hosts ---"),
             Event::PacketKept { source, sequence } => {
                 write!(f, "--- a fault keeps packet {sequence} of {} ---", self.run.name(source))
             }

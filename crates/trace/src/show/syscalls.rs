@@ -243,6 +243,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::PowerCut { .. }
             | Event::Firewalled { .. }
             | Event::LinkFaultMet { .. }
+            | Event::Broadcast { .. }
             | Event::PacketKept { .. }
             | Event::Tunnelled { .. }
             | Event::PacketReleased { .. }

@@ -14,6 +14,8 @@ use crate::headers::Headers;
 use crate::{Cursor, Result, Run};
 
 const MAX_PROBLEMS: usize = 4;
+/// Before this format there was no [`Event::Broadcast`], and only the last address of a /24 had copies.
+const FIRST_FORMAT_WITH_BROADCASTS: u64 = 12;
 
 pub(super) struct HostCheck<'run> {
     cursor: Cursor<'run>,
@@ -35,6 +37,8 @@ struct Links<'run> {
     last_up: Option<(Crossing, HostId)>,
     /// What that packet was, if it was for a group.
     last_flooded: Option<Flooded>,
+    /// How many packets of the latest [`Event::Broadcast`] are still to come.
+    copies_left: u32,
     /// In order of sequence.
     departures: Vec<Departure>,
     /// Those whose departure hasn't been read yet.
@@ -67,6 +71,7 @@ impl<'run> HostCheck<'run> {
             last_sequence: None,
             last_up: None,
             last_flooded: None,
+            copies_left: 0,
             departures: Vec::new(),
             arrivals: Vec::new(),
             problems: Vec::new(),
@@ -83,6 +88,9 @@ impl<'run> HostCheck<'run> {
             match entry.record {
                 Record::Sent(sent) => self.links.sent(entry.at, &sent),
                 Record::Received(received) => self.links.received(received),
+                Record::Event(Event::Broadcast { copies }) => {
+                    (self.links.copies_left, self.links.last_flooded) = (copies, None);
+                }
                 Record::Event(Event::NoticeReceived { source, sent, notice, .. }) => {
                     self.links.check_notice(notice, source, sent, entry.at);
                 }
@@ -166,8 +174,13 @@ impl Links<'_> {
     /// another host. Only such copies may share a crossing.
     fn is_copy(&mut self, up: Crossing, Sent { destination, packet, .. }: &Sent<'_>) -> bool {
         let group = Headers::parse(packet.headers()).map(|headers| headers.destination);
-        // A subnet that programs have added may have any address for its broadcasts.
-        let group = group.filter(|group| self.world.host_at(group.ip()).is_none());
+        let group = group.filter(|group| {
+            if self.run.manifest().format < FIRST_FORMAT_WITH_BROADCASTS {
+                return self.world.is_group(group.ip());
+            }
+            group.ip().is_multicast() || self.copies_left > 0
+        });
+        self.copies_left = self.copies_left.saturating_sub(1);
         let flooded = group.map(|group| (group, packet.length(), packet.payload_hash()));
         let is_same = std::mem::replace(&mut self.last_flooded, flooded) == flooded;
         let last = self.last_up.replace((up, *destination));

@@ -1,7 +1,8 @@
 //! `verify` passes honest packets, and catches one that cheats by a nanosecond.
 
-use tidelock_protocol::{Instant, Span};
-use tidelock_trace::{Problem, verify};
+use tidelock_protocol::record::Event;
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_trace::{FORMAT, Manifest, Problem, layout, verify};
 
 use crate::fixture::*;
 
@@ -48,21 +49,51 @@ fn a_link_is_held_to_the_lowest_rate_while_a_packet_crosses() {
     assert!(matches!(&uplink_in_time[..], [Problem::Bandwidth(text)] if text.contains("downlink")));
 }
 
+/// Whether `verify` objects to two packets for `group` that share a crossing of Alice's uplink, in a run of this `format`.
+/// The record says that they are a broadcast of so many `copies`.
+fn overloads(format: u64, group: [u8; 4], copies: Option<u32>, second: (HostId, &[u8])) -> bool {
+    let mut script = Script::new(false);
+    if let Some(copies) = copies {
+        script.event(ALICE, millis(100), Event::Broadcast { copies });
+    }
+    for (host, payload) in [(BOB, &b"hello"[..]), second] {
+        let mut packet = segment(ALICE, BOB, 1, 1, payload);
+        packet[16..20].copy_from_slice(&group);
+        script.send(ALICE, host, millis(100), &packet, Mischief::default());
+    }
+    let stored = script.store();
+    let manifest = Manifest { format, ..Manifest::read(&stored.path).unwrap() };
+    let path = stored.path.join(layout::MANIFEST);
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(path, manifest.to_bytes()).unwrap();
+    let problems = verify(&stored.path).unwrap().problems;
+    problems.iter().any(|problem| problem.to_string().contains("uplink of alice"))
+}
+
+const COPY: (HostId, &[u8]) = (CAROL, b"hello");
+
 #[test]
-fn only_copies_of_one_multicast_for_different_hosts_may_share_the_uplink() {
-    let overloads = |group: [u8; 4], second_host, second_payload: &[u8]| {
-        let mut script = Script::chat(false);
-        for (host, payload) in [(BOB, &b"hello"[..]), (second_host, second_payload)] {
-            let mut packet = segment(ALICE, BOB, 1, 1, payload);
-            packet[16..20].copy_from_slice(&group);
-            script.send(ALICE, host, millis(100), &packet, Mischief::default());
-        }
-        let problems = verify(&script.store().path).unwrap().problems;
-        problems.iter().any(|problem| problem.to_string().contains("uplink of alice"))
-    };
-    assert!(!overloads([239, 1, 1, 1], CAROL, b"hello"));
-    assert!(!overloads([11, 0, 0, 255], CAROL, b"hello"));
-    assert!(overloads([239, 1, 1, 1], CAROL, b"other"));
-    assert!(overloads([239, 1, 1, 1], BOB, b"hello"));
-    assert!(overloads([11, 0, 0, 2], CAROL, b"hello"));
+fn only_copies_of_one_multicast_or_broadcast_for_different_hosts_may_share_the_uplink() {
+    let groups = [([239, 1, 1, 1], None), ([11, 0, 0, 255], Some(2)), ([11, 0, 0, 3], Some(2))];
+    for (group, copies) in groups {
+        assert!(!overloads(FORMAT, group, copies, COPY));
+        assert!(overloads(FORMAT, group, copies, (CAROL, b"other")));
+        assert!(overloads(FORMAT, group, copies, (BOB, b"hello")));
+    }
+}
+
+#[test]
+fn packets_that_are_no_part_of_a_broadcast_may_not_share_the_uplink() {
+    for address in [[11, 0, 0, 2], [11, 0, 0, 200], [11, 0, 0, 255]] {
+        assert!(overloads(FORMAT, address, None, COPY));
+        assert!(overloads(FORMAT, address, Some(1), COPY));
+    }
+}
+
+#[test]
+fn an_old_formats_broadcasts_are_known_by_their_address() {
+    assert!(!overloads(11, [239, 1, 1, 1], None, COPY));
+    assert!(!overloads(11, [11, 0, 0, 255], None, COPY));
+    assert!(overloads(11, [11, 0, 0, 200], None, COPY));
+    assert!(overloads(11, [11, 0, 0, 2], None, COPY));
 }

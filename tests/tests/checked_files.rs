@@ -248,3 +248,12 @@ fn a_checker_that_wants_more_of_the_project_gets_it_or_is_undecided() {
     bench.run(&scenario, "undecided", "").expect(1).says("could not be shown all of");
     bench.run(&beside_project("true", "test -d db/app"), "modest", "").expect(0);
 }
+
+#[test]
+fn a_checker_in_node_may_have_a_package_beside_it() {
+    let bench = Bench::default();
+    bench.write("package.json", "{}");
+    bench.write("checks/check.js", "process.exit(0)");
+    let scenario = tidelock_tests::alone("true", "") + "checks: [{ run: node checks/check.js }]";
+    bench.run(&scenario, "run", "").expect(0);
+}

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use tidelock_protocol::record::State;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::HostSummary;
@@ -15,13 +16,30 @@ use crate::endings::{RunEnd, Subject, never_ready_again, time_to_recover};
 use crate::findings::{Finding, Symptom};
 use crate::service::{self, Recovery, Service};
 
+/// The control is made at most so often, each time for longer.
+const MAX_CONTROLS: usize = 4;
+
 /// A recovery that was still within its time when it was cut off.
 struct Open {
     host: HostId,
     place: u32,
     recovery: Recovery,
-    /// When it must be over.
-    due: Instant,
+    /// When it must be over, if nothing holds it up.
+    least_due: Instant,
+    /// Whether the scenario gives its `recovery_time`.
+    is_promised: bool,
+}
+
+impl Open {
+    /// Returns when it must be over, by a run of these `hosts` that has lasted until `end`, and been `calm` since then.
+    /// As in any recovery, a pause doesn't count, and it may wait out the run's troubles and back off for as long again.
+    fn due(&self, hosts: &[HostSummary], end: Instant, calm: Instant) -> Instant {
+        let Recovery { began, cut_off, .. } = self.recovery;
+        let running = Service::of(&hosts[self.host.index()], self.place).running_time(cut_off..end);
+        let paused = (end.max(cut_off) - cut_off) - running;
+        let waited = if self.is_promised { Span::ZERO } else { calm.max(began) - began };
+        self.least_due + paused + waited * 2
+    }
 }
 
 pub fn judge(
@@ -31,20 +49,45 @@ pub fn judge(
     simulate: &mut Simulate<'_>,
 ) -> Result<Vec<Finding>> {
     let open = if run_end.is_interrupted { Vec::new() } else { find(world, hosts, run_end.at) };
-    let first = open.iter().map(|open| open.recovery.began).min();
-    let Some((first, last)) = first.zip(open.iter().map(|open| open.due).max()) else {
+    let Some(first) = open.iter().map(|open| open.recovery.began).min() else {
         return Ok(Vec::new());
     };
-    let until = last + Span::from_nanos(1);
-    let control = simulate(Control { table: &world.going_on(first, until), until, save_at: &[] })?;
+    let with_dues = |hosts: &[HostSummary], end| {
+        let calm = service::calm_since(world, hosts, end);
+        Vec::from_iter(open.iter().map(|open| (open, open.due(hosts, end, calm))))
+    };
+    let (mut left, mut controls) = (with_dues(hosts, run_end.at), 0);
+    // A control may meet faults of its own, which put the time off.
+    let (control, until) = loop {
+        let until = left.iter().fold(first, |last, &(_, due)| last.max(due)) + Span::from_nanos(1);
+        let control =
+            simulate(Control { table: &world.going_on(first, until), until, save_at: &[] })?;
+        let stops = control.hosts.iter().filter_map(|host| host.stop.as_ref());
+        let stopped_at = stops.map(|stop| stop.at).min();
+        left = with_dues(&control.hosts, stopped_at.unwrap_or(until));
+        left.retain(|&(open, due)| {
+            let service = Service::of(&control.hosts[open.host.index()], open.place);
+            !service.is_cleared(&open.recovery, due.min(stopped_at.unwrap_or(due)))
+        });
+        controls += 1;
+        if controls == MAX_CONTROLS
+            || stopped_at.is_some()
+            || left.iter().all(|&(_, due)| due < until)
+        {
+            break (control, until);
+        }
+    };
     let stops = control.hosts.iter().filter_map(|host| host.stop.as_ref());
     let stop = stops.min_by_key(|stop| stop.at);
     let mut findings = Vec::new();
-    for Open { host, place, recovery, due } in open {
-        let known_until = stop.map_or(due, |stop| due.min(stop.at));
-        if Service::of(&control.hosts[host.index()], place).is_cleared(&recovery, known_until) {
+    for (&Open { host, place, ref recovery, .. }, due) in left {
+        // The scenario has paused it for good.
+        if due >= until
+            && Service::of(&control.hosts[host.index()], place).last_state() == State::Frozen
+        {
             continue;
         }
+        let due = due.min(until);
         let plan = world.plan(host);
         let subject = Subject { host: &plan.name, planned: &plan.processes[place as usize] };
         let mut failure = never_ready_again(subject, recovery.began, recovery.cut_off);
@@ -88,17 +131,14 @@ fn find(world: World<'_>, hosts: &[HostSummary], end: Instant) -> Vec<Open> {
                 && recovery.taken <= allowed
                 && service.starts.last().is_some_and(is_alive)
             {
-                let due = recovery.cut_off + (allowed - recovery.taken);
-                open.push((Open { host, place, recovery, due }, program, promised.is_some()));
+                let least_due = recovery.cut_off + (allowed - recovery.taken);
+                open.push((
+                    Open { host, place, recovery, least_due, is_promised: promised.is_some() },
+                    program,
+                ));
             }
         }
     }
-    open.retain(|(open, program, _)| !(open.recovery.is_return && recovered.contains(program)));
-    // As in any recovery, it may wait out the run's troubles first, and back off for as long again.
-    let calm = open.first().map_or(end, |_| service::calm_since(world, hosts, end));
-    let with_patience = |(open, _, is_promised): (Open, _, bool)| {
-        let waited = calm.max(open.recovery.began) - open.recovery.began;
-        Open { due: if is_promised { open.due } else { open.due + waited * 2 }, ..open }
-    };
-    open.into_iter().map(with_patience).collect()
+    open.retain(|(open, program)| !(open.recovery.is_return && recovered.contains(program)));
+    open.into_iter().map(|(open, _)| open).collect()
 }

@@ -111,7 +111,7 @@ impl<'a> Service<'a> {
 
     /// The recovery that was under way at the service's shutdown, or else at `end`. It is counted as in [`Self::overruns`].
     pub fn open_recovery(&self, end: Instant) -> Option<Recovery> {
-        let (mut open, mut is_paused, mut is_return) = (None, false, false);
+        let (mut open, mut is_return) = (None, false);
         for (during, state) in self.intervals(end).skip_while(|&(_, state)| !is_ready(state)) {
             match state {
                 State::Stopping | State::ShutDown => break,
@@ -129,17 +129,17 @@ impl<'a> Service<'a> {
                 State::Waiting(_) => open = None,
                 _ => (open, is_return) = (None, state == State::HeldDown(Hold::Away)),
             }
-            is_paused = state == State::Frozen;
         }
-        open.filter(|_| !is_paused)
+        open
     }
 
-    /// Whether, in a control that goes on, the `recovery` is over by `due`, or a further fault halts it.
+    /// Whether, in a control that goes on, the `recovery` is over by `due`, or a further fault ends its process.
     pub fn is_cleared(&self, recovery: &Recovery, due: Instant) -> bool {
         let later = self.states.iter().skip_while(|&&(at, _)| at < recovery.began);
         let mut own = later.skip_while(|&&(_, state)| state != State::Starting);
         own.any(|&(at, state)| {
-            at <= due && (is_ready(state) || state.is_halted() && recovery.cut_off <= at)
+            let is_ended = matches!(state, State::HeldDown(_)) && recovery.cut_off <= at;
+            at <= due && (is_ready(state) || is_ended)
         })
     }
 

@@ -76,8 +76,19 @@ impl Checker {
             let Ok(bytes) = read(&name) else { continue };
             let is_script = bytes.starts_with(b"#!")
                 || path.extension().is_some_and(|it| it == "py" || it == "sh");
+            let beside = &name[..name.rfind('/').map_or(0, |slash| slash + 1)];
+            // Node.js reads the nearest of these before it runs a file.
+            let first_line = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+            let is_for_node = path
+                .extension()
+                .is_some_and(|end| ["js", "cjs", "mjs"].iter().any(|known| end == *known))
+                || is_script && first_line.trim_ascii_end().ends_with(b"node");
+            if is_for_node {
+                let folders =
+                    beside.match_indices('/').map(|(slash, _)| &beside[..=slash]).chain([""]);
+                wanted.extend(folders.map(|folder| format!("{folder}package.json")));
+            }
             if is_script {
-                let beside = &name[..name.rfind('/').map_or(0, |slash| slash + 1)];
                 let script = String::from_utf8_lossy(&bytes);
                 wanted.extend(mentioned(&script, beside, read));
                 self.mentioned_paths.extend(mentions::paths(&script));

@@ -1,4 +1,4 @@
 gravity: 3
 kind: hang
 summary: "Idle threads that spin for a ticket lock never come to rest, since their tickets keep rising, so a long run gets no result in useful time."
-no_fix: "A job that fails at some later ticket runs the same instructions until then, so whoever leaves out the idle rounds passes that job."
+tried: "A job that fails at some later ticket runs the same instructions until then, so whoever leaves out the idle rounds passes that job."

@@ -1,4 +1,4 @@
 gravity: 2
 kind: hole
 summary: "A worker or a store's writer can forge a result."
-no_fix: "Only a second run by somebody else shows that a result is true. On a fleet, a forger's certificate can be revoked."
+tried: "Only a second run by somebody else shows that a result is true. On a fleet, a forger's certificate can be revoked."

@@ -105,7 +105,12 @@ fn crashes_of_cpp() {
 
 #[test]
 fn panics_of_rust() {
-    check("pairs.rs", "rustc --edition 2024 -o db pairs.rs", "./db", "equal lines unwrap helper");
+    check(
+        "pairs.rs",
+        "rustc --edition 2024 -o db pairs.rs",
+        "./db",
+        "equal lines flush unwrap helper",
+    );
 }
 
 #[test]
@@ -130,6 +135,18 @@ fn exceptions_of_python() {
     let kinds =
         "thread crowd uncaught library chain group logged json margin long later file file-exit";
     check("pairs.py", "true", "/usr/bin/python3 -S /scenario/pairs.py", kinds);
+}
+
+#[test]
+fn later_lines_of_a_message_count() {
+    let kinds =
+        "lines lines-flush lines-own-flush lines-thread lines-logged lines-chain-flush lines-group";
+    check("pairs.py", "true", "/usr/bin/python3 -S /scenario/pairs.py", kinds);
+}
+
+#[test]
+fn a_routine_line_before_an_exception_does_not_count() {
+    check("pairs.py", "true", "/usr/bin/python3 -S /scenario/pairs.py", "routine routine-logged");
 }
 
 #[test]

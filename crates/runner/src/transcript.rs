@@ -71,6 +71,8 @@ pub struct Said {
     pub text: String,
     /// It is an indented part of a stack, or of the error above it.
     pub is_detail: bool,
+    /// The same for a line and the next if one write has finished the first and begun the second.
+    pub batch: Option<usize>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -206,7 +208,7 @@ impl Report {
 
 impl Said {
     fn new(at: Instant, process: u32, line: &[u8]) -> Self {
-        Self { at, process, text: passages::plain(line), is_detail: false }
+        Self { at, process, text: passages::plain(line), is_detail: false, batch: None }
     }
 }
 
@@ -401,24 +403,33 @@ impl Reader {
     ) -> (Vec<Said>, BTreeMap<Rc<str>, Vec<Said>>) {
         let is_recent = |at: Instant| since <= at;
         let (mut cutter, mut lines) = (Lines::default(), Vec::new());
+        // For each stream, the batch of the line that it has begun.
+        let (mut batches, mut count) = (BTreeMap::new(), 0);
         for ((_, outlet), tail) in self.tails.iter().filter(|((service, _), _)| *service == planned)
         {
             for &(at, writer, ref bytes) in tail.writes.iter().filter(|write| is_recent(write.0)) {
                 let stream = (writer, outlet);
-                lines.extend(cutter.add(stream, at, bytes).map(|text| (at, stream, text)));
+                let batch = Some(*batches.entry(stream).or_insert(count));
+                lines.extend(cutter.add(stream, at, bytes).map(|text| (at, stream, batch, text)));
+                if bytes.ends_with(b"\n") {
+                    batches.remove(&stream);
+                }
+                count += 1;
             }
         }
-        lines.extend(cutter.unfinished());
+        for (at, stream, text) in cutter.unfinished() {
+            lines.push((at, stream, batches.get(&stream).copied(), text));
+        }
         lines.retain(|(.., text)| !text.contains(&0));
         let (mut words, mut filed) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (at, (writer, outlet), text) in lines {
+        for (at, (writer, outlet), batch, text) in lines {
             let is_heard = || is_mute || self.process(writer).was_mute_server;
             let place = match outlet {
                 Outlet::Unlisted(file) if **file == *DISCARDED && is_heard() => &mut words,
                 Outlet::Unlisted(file) => filed.entry(file.clone()).or_default(),
                 _ => &mut words,
             };
-            place.push(Said::new(at, writer, &text));
+            place.push(Said { batch, ..Said::new(at, writer, &text) });
         }
         // A long dump may have crowded out the report with which it began.
         let reports = self.latest_reports.iter().rev();

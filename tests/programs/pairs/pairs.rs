@@ -19,6 +19,7 @@ fn main() {
     match &*words[1] {
         "equal" => assert_eq!(why, "all is well"),
         "lines" => panic!("cannot go on\n\nCaused by:\n    {why}"),
+        "flush" => panic!("invariants broken:\nthe cache is stale\n{why}\nso is the index"),
         "unwrap" if is_a => None::<u8>.map(drop).unwrap(),
         "unwrap" => None::<u8>.map(drop).unwrap(),
         _ => {

@@ -43,11 +43,16 @@ impl Conduct<'_> {
             let later = words.iter().rposition(quotes_report).map_or(0, |report| report + 1);
             let is_aftermath =
                 |said: &Said| last.is_some_and(|last| said.at <= last.at + LAST_MOMENT + held_up);
-            let chosen = reasons(words, fatal, id, held_up).into_iter().filter(|&line| {
-                let said = &words[line];
-                line >= later && (!is_aftermath(said) || cause::is_alarming(&said.text))
-            });
-            add_lines(words, &chosen.collect(), &mut evidence);
+            let exceptions = exceptions(words);
+            let chosen =
+                reasons(words, &exceptions, fatal, id, held_up).into_iter().filter(|&line| {
+                    let said = &words[line];
+                    line >= later && (!is_aftermath(said) || cause::is_alarming(&said.text))
+                });
+            let chosen = BTreeSet::from_iter(chosen);
+            let mut messages = &chosen & &exceptions;
+            messages.extend((0..later).filter(|&line| quotes_report(&words[line])));
+            add_lines(words, &chosen, &messages, &mut evidence);
         }
         Ok(evidence)
     }
@@ -99,14 +104,24 @@ impl Level {
 /// Returns the places among the `words` of the lines that may say why `process` has ended: the `fatal` line, any alarm
 /// of its breath, and any that its writer or `process` has raised in the last second. Of the other lines of that
 /// breath or later, its two neighbours, the last and any frames count. None does that its logger calls routine.
-fn reasons(words: &[Said], fatal: &Said, process: u32, held_up: Span) -> BTreeSet<usize> {
+/// One of the `exceptions` counts as an alarm, and says more than any unmarked line before it, as a report does.
+fn reasons(
+    words: &[Said],
+    exceptions: &BTreeSet<usize>,
+    fatal: &Said,
+    process: u32,
+    held_up: Span,
+) -> BTreeSet<usize> {
     let breath = cause::breath_before(words, fatal.at, held_up);
     let (mut chosen, mut unmarked, mut before) = (BTreeSet::new(), Vec::new(), 0);
     for (line, said) in words.iter().enumerate() {
         let is_close = fatal.at <= said.at + breath;
         let is_own = [process, fatal.process].contains(&said.process);
         let is_heading = said.text.ends_with(TRACEBACK) || CHAIN_LINKS.contains(&said.text.trim());
-        if std::ptr::eq(said, fatal) {
+        if is_close && exceptions.contains(&line) {
+            chosen.insert(line);
+            (unmarked, before) = (Vec::new(), 0);
+        } else if std::ptr::eq(said, fatal) {
             chosen.insert(line);
             before = unmarked.len();
         } else if (is_close || is_own) && !is_heading && cause::is_prose(said) {
@@ -128,15 +143,52 @@ fn has_code_address(line: &str) -> bool {
     line.contains("+0x") || line.contains("[0x")
 }
 
-/// Adds the `chosen` lines of `words` to `evidence`, each with the details and the stacks that its writer gave it.
-fn add_lines(words: &[Said], chosen: &BTreeSet<usize>, evidence: &mut Evidence) {
-    for writer in BTreeSet::from_iter(chosen.iter().map(|&line| words[line].process)) {
+/// Calls `visit` for each writer of these `words`, with the places of its lines and with their stacks.
+fn for_each_writer(words: &[Said], mut visit: impl FnMut(&[usize], &Stacks<'_>)) {
+    for writer in BTreeSet::from_iter(words.iter().map(|said| said.process)) {
         let own = Vec::from_iter((0..words.len()).filter(|&line| words[line].process == writer));
         let lines = Vec::from_iter(own.iter().map(|&line| words[line].text.as_str()));
-        let (stacks, is_chosen) = (Stacks::of(&lines), |row: usize| chosen.contains(&own[row]));
-        for row in (0..lines.len()).filter(|&row| is_chosen(row)) {
-            evidence.add_message(&lines[row..=row]);
-            evidence.add(&stacks.read(row, &is_chosen).evidence);
-        }
+        visit(&own, &Stacks::of(&lines));
     }
+}
+
+/// Returns the places among the `words` of the exceptions that have a stack of their own.
+fn exceptions(words: &[Said]) -> BTreeSet<usize> {
+    let mut found = BTreeSet::new();
+    for_each_writer(words, |own, stacks| {
+        let is_alarm = |row: usize| cause::is_alarming(&words[own[row]].text);
+        for row in (0..own.len()).filter(|&row| stacks.names_exception(row)) {
+            if stacks.follows_traceback(row)
+                || is_alarm(row) && stacks.read(row, &is_alarm).evidence.has_stack()
+            {
+                found.insert(own[row]);
+            }
+        }
+    });
+    found
+}
+
+/// Adds the `chosen` lines of `words` to `evidence`, each with the details and the stacks that its writer gave it.
+/// Each of the `messages` goes on for as long as its lines were written at once.
+fn add_lines(
+    words: &[Said],
+    chosen: &BTreeSet<usize>,
+    messages: &BTreeSet<usize>,
+    evidence: &mut Evidence,
+) {
+    for_each_writer(words, |own, stacks| {
+        let is_chosen = |row: usize| chosen.contains(&own[row]);
+        for (row, &line) in own.iter().enumerate() {
+            let Said { text, batch, .. } = &words[line];
+            if is_chosen(row) {
+                evidence.add_message(&[text]);
+                evidence.add(&stacks.read(row, &is_chosen).evidence);
+            }
+            if messages.contains(&line) && batch.is_some() {
+                let mut rest = stacks.rest_of_message(row, |next| words[own[next]].batch == *batch);
+                rest.retain(|line| Level::of(line) != Level::Routine);
+                evidence.add_message(&rest);
+            }
+        }
+    });
 }

@@ -8,7 +8,7 @@ use tidelock_scenario::reports::{CHAIN_LINKS, TRACEBACK};
 
 use super::frames::{self, Frame, Owner, Row, SourcePlace};
 use super::tangles::{Tangle, tangles};
-use super::{compile, is_indented, trimmed};
+use super::{compile, exception_at, is_indented, trimmed};
 use crate::evidence::{Evidence, OWN_FRAMES};
 
 /// Some lines of one writer, with their frames.
@@ -90,15 +90,48 @@ impl<'a> Stacks<'a> {
         reading
     }
 
+    /// Whether the line with this `number` begins with the name of an exception.
+    pub fn names_exception(&self, number: usize) -> bool {
+        exception_at(&self.lines[number..=number], 0).is_some()
+    }
+
+    /// Whether one of Python's tracebacks ends just above the line with this `number`.
+    pub fn follows_traceback(&self, number: usize) -> bool {
+        self.traceback_before(number).is_some()
+    }
+
+    /// Returns the lines after that with this `number` which may be more of its message, and `were_written_with` it.
+    /// If they lead to a stack, there are none, since [`read`](Self::read) has them.
+    pub fn rest_of_message(
+        &self,
+        number: usize,
+        were_written_with: impl Fn(usize) -> bool,
+    ) -> Vec<&'a str> {
+        let rest = (number + 1..self.lines.len()).filter(|&row| were_written_with(row));
+        let rest = Vec::from_iter(rest.take_while(|&row| {
+            let line = self.lines[row];
+            !is_stamped(line) && !line.ends_with(TRACEBACK) && !CHAIN_LINKS.contains(&trimmed(line))
+        }));
+        if rest.iter().all(|&row| self.is_text(row)) {
+            rest.into_iter().map(|row| self.lines[row]).collect()
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Returns the first row and the frames of the traceback that ends above the line with this `number`.
+    fn traceback_before(&self, number: usize) -> Option<(usize, Vec<&Frame>)> {
+        let start = (0..number).rev().find(|&row| self.is_text(row)).map_or(0, |row| row + 1);
+        let frames = self.frames(start..number);
+        frames.first()?.is_of_python.then_some((start, frames))
+    }
+
     /// Adds the traceback before the exception on the line with this `number`, and the earlier links of its chain.
     /// Returns whether there is such a traceback.
     fn read_chain(&self, mut number: usize, reading: &mut Reading) -> bool {
         let mut has_traceback = false;
-        loop {
-            let start = (0..number).rev().find(|&row| self.is_text(row)).map_or(0, |row| row + 1);
-            let frames = self.frames(start..number);
-            let Some(first) = frames.first().filter(|frame| frame.is_of_python) else { break };
-            reading.place.get_or_insert_with(|| first.place.clone());
+        while let Some((start, frames)) = self.traceback_before(number) {
+            reading.place.get_or_insert_with(|| frames[0].place.clone());
             reading.add_stack(&frames);
             has_traceback = true;
             let mut earlier = (0..start).rev().filter(|&row| {
@@ -111,7 +144,9 @@ impl<'a> Stacks<'a> {
             };
             let after_frames = earlier.clone().find(|&row| !self.is_text(row)).map(|row| row + 1);
             let Some(exception) = after_frames.or(earlier.next()) else { break };
-            reading.evidence.add_message(&self.lines[exception..link.min(exception + 1)]);
+            let message = (exception..link)
+                .take_while(|&row| row == exception || !is_stamped(self.lines[row]));
+            reading.evidence.add_message(&Vec::from_iter(message.map(|row| self.lines[row])));
             number = exception;
         }
         has_traceback
@@ -128,6 +163,7 @@ impl<'a> Stacks<'a> {
         // Where every thread is stuck, each has failed.
         let wants_all = self.lines[start - 1].contains("all goroutines are asleep");
         let (mut is_first, mut has_own_frame) = (!has_traceback, has_traceback);
+        let mut follows_traceback = has_traceback;
         loop {
             let begins_another = |&row: &usize| {
                 let line = self.lines[row];
@@ -143,6 +179,11 @@ impl<'a> Stacks<'a> {
             let frames = self.frames(stack_start..stack_end.unwrap_or(rest.end));
 
             let cause = text.iter().position(|line| is_cause(line));
+            if follows_traceback {
+                reading
+                    .evidence
+                    .add_message(&words_of(&text[..cause.unwrap_or(text.len())], false));
+            }
             if let Some(message) = if is_first { Some(text) } else { cause.map(|at| &text[at..]) } {
                 reading.evidence.add_message(&words_of(message, !frames.is_empty()));
             } else if has_own_frame && !wants_all {
@@ -156,7 +197,8 @@ impl<'a> Stacks<'a> {
             reading.place = reading.place.take().or(titled.map(|frame| frame.place.clone()));
             has_own_frame |= titled.is_some();
             (start, is_first) = (stack_end.unwrap_or(rest.end), false);
-            if frames[0].is_of_python {
+            follows_traceback = frames[0].is_of_python;
+            if follows_traceback {
                 reading.evidence.add_message(&self.lines[start..rest.end.min(start + 1)]);
             }
         }

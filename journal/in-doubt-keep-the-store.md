@@ -47,7 +47,9 @@ Snapshots of whole disks look like a crash. Shelves now keep receipts for settin
 
 A single keeper has no majority to ask, so a date that gains a tenth of the retention's age on the monotonic clock suspends the retention. Across a restart only the ledger's last date can show that, and a long outage looks the same.
 
-Stores that 0.11.0 left keep their recorded dates. To date them all from the upgrade would have held a whole retention's worth of old stores for as long again.
+At first a note outlived a doubt, which lost stores that a slow clock had noted, or that were used after a backup. Now each doubt or restore voids all notes, and a recorded date that is later than the note counts instead.
+
+Until such a doubt, stores that 0.11.0 left keep their recorded dates. To date them all from the upgrade would have held a whole retention's worth of old stores for as long again.
 
 ## The format
 

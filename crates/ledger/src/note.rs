@@ -19,7 +19,8 @@ pub enum Note {
     /// The store's [use](Fact::use_of_store) with this `number` was committed in that `founding`, at this Unix time by
     /// one keeper's clock.
     Used { number: u64, founding: u64, at_ms: u64 },
-    /// The store had no standing order at this Unix time. `activity` is a hash of its orders and its count of results.
+    /// The store had no standing order at this Unix time. `activity` is a hash of its orders, its count of results, and
+    /// the fleet's doubts and restores.
     Idle { activity: u64, since_ms: u64 },
     /// A receipt has shown a later use of the store than the `deletion` with this number, which no ledger may take again.
     Overruled { deletion: u64 },

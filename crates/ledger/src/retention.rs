@@ -97,6 +97,25 @@ impl Retentions {
         !self.doubts.is_subset(&self.replaced) || !self.restores.is_subset(&self.replaced)
     }
 
+    /// Returns a hash of all doubts and restores, replaced or not. It is 0 if there are none.
+    pub fn hash_of_doubts(&self) -> u64 {
+        self.doubts.iter().chain(&self.restores).copied().fold(0, u64::wrapping_add)
+    }
+
+    /// Returns the fact that restores a `lost` setting, so far as no more stores are deleted for it.
+    ///
+    /// One that would delete more comes back as a head beside the present ones, for the sake of its patterns. That is the
+    /// same fact each time, so a pattern that the owner has dropped since doesn't return.
+    pub fn restoration(&self, lost: &Fact) -> Option<Fact> {
+        let Body::Retention(setting) = &lost.body else { return None };
+        if setting.keeps_all_of(&self.merged()) {
+            return Some(lost.clone());
+        }
+        let succession = Succession { heads: vec![number_of(lost.id())], restores: Vec::new() };
+        let head = Retention { succession: Some(succession), ..setting.clone() };
+        (!head.kept.is_empty()).then(|| Fact::of_fleet(Body::Retention(head)))
+    }
+
     /// Returns the fact by which `wanted` replaces all heads. There is none if its version is
     /// taken, since its sender then hasn't seen the present setting.
     pub fn replacement(&self, wanted: &Retention) -> Option<Fact> {

@@ -3,13 +3,13 @@
 use std::fs;
 use std::time::Duration;
 
-use tidelock_ledger::Hash;
+use tidelock_ledger::{Body, Fact, Hash, Topic};
 use tidelock_tests::aged_fleet::add_stores;
 use tidelock_tests::fleet::{Fleet, Node, OWNER, READER, WORKER};
 use tidelock_tests::sweeps::by_seed;
 use tidelock_tests::{Bench, eventually, execute};
 
-use crate::user::User;
+use crate::user::{User, block_on};
 use crate::{bench, fleet_command, inputs, journal_bytes, names, shelved, stores};
 
 fn with_worker(bench: Bench) -> Fleet {
@@ -103,6 +103,19 @@ fn a_store_is_held_while_its_submitter_makes_the_first_run() {
     let submitter = std::thread::spawn(move || execute(&mut command));
     eventually("the first run is being checked", || began.exists() || submitter.is_finished());
     let refusal = fleet_command(&fleet, "delete", "job");
+
+    // The keepers withdraw the hold so if the submitter is paused.
+    let (ledger, mut orders) = (User::new(&fleet).ledger, Vec::new());
+    let id = block_on(ledger.catalog_of_name("job")).unwrap().named("job")[0].0;
+    block_on(ledger.follow(Topic::Entry(id)).catch_up(|fact| {
+        if let Body::Order(order) = fact.body {
+            orders.push(order.id);
+        }
+    }))
+    .unwrap();
+    assert!(!orders.is_empty());
+    block_on(ledger.commit(vec![Fact::of_sweep(id, Body::Withdrawn { orders })])).unwrap();
+    eventually("it is held again", || stores(&fleet)[0]["standing_orders"] == 1);
     fs::write(gate, "").unwrap();
     refusal.expect(2).says("--cancel");
     submitter.join().unwrap().expect(0);

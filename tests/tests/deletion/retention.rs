@@ -9,7 +9,7 @@ use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, eventually};
 
 use crate::user::{User, block_on};
-use crate::{fleet_command, names};
+use crate::{fleet_command, names, stores};
 
 const KEEPER: Node = Node::Keeper(0);
 const SUSPENDED: &str = "the retention is suspended";
@@ -95,6 +95,52 @@ fn nor_does_one_from_a_snapshot_of_the_whole_disk_which_only_the_shelves_can_tel
         fleet.start(KEEPER);
     };
     lose_a_keep(|fleet| fleet.back_up(KEEPER, "old"), restore);
+}
+
+#[test]
+fn no_store_is_idle_from_before_a_restore() {
+    let (mut fleet, user) = started();
+    user.start("nightly", &[]);
+    wait_for_looks(&fleet);
+    fleet.back_up(KEEPER, "old");
+    let restored_ms = tidelock_store::unix_time_ms();
+    fleet.restore(KEEPER, "old");
+    fleet.start(KEEPER);
+    retention(&fleet, "--delete-after 1d");
+    wait_for_looks(&fleet);
+    eventually("the audit has read it", || stores(&fleet)[0]["results"].is_u64());
+    assert!(stores(&fleet)[0]["deleted_from_ms"].as_u64().unwrap() >= restored_ms + 86_400_000);
+}
+
+#[test]
+fn a_receipt_restores_the_patterns_of_a_shorter_retention() {
+    let (mut fleet, _) = started();
+    retention(&fleet, "--delete-after 90d");
+    fleet.back_up(KEEPER, "old");
+    retention(&fleet, "--delete-after 3d --keep golden");
+    fleet.restore(KEEPER, "old");
+    fleet.start(KEEPER);
+    let restored = retention(&fleet, "");
+    assert!(restored.contains(SUSPENDED) && restored.contains("90d"), "{restored}");
+    assert!(retention(&fleet, "--delete-after 3d").contains("3d, unless its name matches golden"));
+    retention(&fleet, "--delete-after 2d --unkeep golden");
+    fleet.start(KEEPER);
+    assert!(!retention(&fleet, "").contains("golden"));
+}
+
+#[test]
+fn a_keepers_slow_date_does_not_make_a_store_idle() {
+    let (mut fleet, user) = started();
+    fleet.bench.compile("programs/shifted_date.c", &["-shared", "-fPIC"]);
+    let [library, offset] = ["shifted_date", "offset"].map(|name| fleet.bench.path(name));
+    fs::write(&offset, (-8 * 86_400).to_string()).unwrap();
+    fleet.start_with(KEEPER, |it| it.env("LD_PRELOAD", &library).env("DATE_OFFSET", &offset));
+    let store = user.start("new", &[]);
+    wait_for_looks(&fleet);
+    fs::remove_file(&offset).unwrap();
+    retention(&fleet, "--delete-after 7d");
+    wait_for_looks(&fleet);
+    assert!(user.finds(&store));
 }
 
 #[test]

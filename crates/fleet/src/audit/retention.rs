@@ -1,7 +1,8 @@
 //! Deletes the stores that the retention lets go. In doubt it keeps them.
 //!
-//! A store is idle from the time at which keepers noted that it had its present orders and results. No date of a
-//! submitter or a worker counts, but for a store that has not been used since keepers of 0.11.0 held it.
+//! A store is idle from the time at which keepers noted that it had its present orders and results, and never from before
+//! a doubt or a restore. The date of a submitter or a worker can only make that later, but for a store that has not been
+//! used since keepers of 0.11.0 held it.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -26,6 +27,8 @@ const STEP_PART: u32 = 10;
 const LEAST_STEP: Duration = Duration::from_secs(2);
 /// The ledger gets the date after each such step, but no more often than this.
 const LEAST_DATING_PERIOD: Duration = Duration::from_hours(1);
+/// After a restore every store needs a note.
+const NOTES_AT_ONCE: usize = 1024;
 
 /// What the retention remembers between its looks.
 #[derive(Default)]
@@ -89,18 +92,18 @@ impl Rule {
 }
 
 fn activity_of(store: &StoreEntry, contents: &Contents) -> u64 {
-    store.usage.orders.wrapping_add(contents.results)
+    store.usage.orders.wrapping_add(contents.results).wrapping_add(store.usage.doubts)
 }
 
 /// Returns the Unix time from which `store` counts as idle, or `None` if keepers must note that first. It is about
 /// `now_ms`.
 pub(crate) fn idle_since_ms(store: &StoreEntry, contents: &Contents, now_ms: u64) -> Option<u64> {
+    let dates = [store.last_order_ms, contents.last_result_ms].into_iter().flatten();
     match store.usage.idle {
-        Some((activity, since_ms)) => {
-            (activity == activity_of(store, contents)).then_some(since_ms)
-        }
-        None if store.usage.is_noted => None,
-        None => store.last_order_ms.max(contents.last_result_ms).filter(|&at_ms| at_ms <= now_ms),
+        Some((activity, since_ms)) => (activity == activity_of(store, contents))
+            .then(|| dates.filter(|&at_ms| at_ms <= now_ms).fold(since_ms, u64::max)),
+        None if store.usage.is_noted || store.usage.doubts != 0 => None,
+        None => dates.max().filter(|&at_ms| at_ms <= now_ms),
     }
 }
 
@@ -154,8 +157,12 @@ impl Audit {
             return Ok(());
         }
         let now = self.own.fleet_time().await?;
-        let notes = stores.iter().map(|(store, contents)| note_of_idleness(store, contents, now));
-        self.ledger.commit(notes.collect()).await
+        for stores in stores.chunks(NOTES_AT_ONCE) {
+            let notes =
+                stores.iter().map(|(store, contents)| note_of_idleness(store, contents, now));
+            self.ledger.commit(notes.collect()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the retention, unless it is off or suspended, or a journal is skipped.

@@ -399,8 +399,14 @@ impl World {
                 }
             } else if let Body::Retention(lost) = &fact.body {
                 self.ledger.add(&Note::RetentionDoubted { doubt: number_of(fact.id()) }.of_fleet());
-                if lost.keeps_all_of(&fleet.retentions().merged()) {
-                    self.ledger.add(fact);
+                if let Some(restored) = fleet.retentions().restoration(fact) {
+                    self.ledger.add(&restored);
+                }
+                let kept = self.ledger.catalog().1.kept;
+                let is_latest = lost.version > fleet.retentions().merged().version
+                    && Retention { succession: None, ..lost.clone() } == self.latest_setting;
+                if is_latest && !lost.kept.iter().all(|pattern| kept.contains(pattern)) {
+                    return Err("a receipt's pattern is lost".into());
                 }
             } else if self.ledger.lacks(fact) {
                 self.add_with_notes(fact);

@@ -145,20 +145,23 @@ impl OwnLedger {
         Ok((deletions.len() - self.facts.lacking(deletions).len()) as u64)
     }
 
-    /// Commits a lost `setting` of the retention, unless it deletes more than the present one. Returns whether it did.
+    /// Commits what a lost `setting` of the retention keeps. Returns whether that was a new fact.
     /// The lost one may be the later, so the retention is suspended either way.
     async fn restore_setting(&self, setting: Bytes) -> Result<bool> {
-        let Body::Retention(lost) = Fact::decode_checksummed(&setting)?.body else {
-            unreachable!("only settings are given");
-        };
+        let lost = Fact::decode_checksummed(&setting)?;
         let suspension = self.facts.lacking(vec![doubt(number_of(Hash::of(&setting)))]);
         self.commit(suspension).await?;
         let ends = vec![(Topic::Fleet, self.end_of(Topic::Fleet).await?)];
-        if !lost.keeps_all_of(&self.as_ledger().catalog_of_fleet().await?.retentions().merged()) {
-            warn!("a receipt's retention is not restored, since it would delete more stores");
-            return Ok(false);
+        let restored = self.as_ledger().catalog_of_fleet().await?.retentions().restoration(&lost);
+        if restored.as_ref() != Some(&lost) {
+            warn!("a receipt's retention would delete more stores, so only its patterns count");
         }
-        self.commit_if(vec![Conditional::of_encoded(None, setting, ends)]).await.map(|()| true)
+        let encoded =
+            restored.map(|fact| if fact == lost { setting } else { fact.encode().into() });
+        let Some(fact) = self.facts.lacking(Vec::from_iter(encoded)).pop() else {
+            return Ok(false);
+        };
+        self.commit_if(vec![Conditional::of_encoded(None, fact, ends)]).await.map(|()| true)
     }
 }
 

@@ -67,6 +67,8 @@ pub struct StoreEntry {
 pub struct Usage {
     /// A hash of its withdrawn orders.
     pub orders: u64,
+    /// A hash of the fleet's doubts and restores. Each may hide a use, or show that a note has a wrong date.
+    pub doubts: u64,
     /// Whether they have noted any use of it.
     pub is_noted: bool,
     /// The activity and the time in their last note that it was idle.
@@ -271,7 +273,7 @@ impl Counted {
             self.accounts.iter().filter_map(|(&id, it)| Some((it.name.as_deref()?, id, it)));
         let mut named = Vec::from_iter(named);
         named.sort_by_key(|&(name, _, account)| (name, !account.is_ordered));
-        let mut stores = Vec::new();
+        let (mut stores, doubts) = (Vec::new(), self.fleet.retentions().hash_of_doubts());
         for rivals in named.chunk_by(|one, next| one.0 == next.0) {
             let holders = rivals.partition_point(|(.., account)| account.is_ordered).max(1);
             for &(name, id, account) in &rivals[..holders] {
@@ -283,7 +285,7 @@ impl Counted {
                     first_order_ms: account.first_order_ms,
                     last_order_ms: account.last_order_ms,
                     standing_orders: account.standing.len(),
-                    usage: account.usage,
+                    usage: Usage { doubts, ..account.usage },
                     rivals: rivals[holders..].iter().map(|&(_, loser, _)| loser).collect(),
                 });
             }

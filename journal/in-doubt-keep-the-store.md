@@ -25,6 +25,8 @@ Receipts need one more test. Clients keep them for good, so they hold many uses 
 The model found one flaw in that rule, in the 2,585th history. Two ledgers that were apart each use a store and delete it, and a third has only one of the uses. A keeper judges one deletion at a time, so the store is kept in one order of merging, and deleted in another.
 No result is lost either way. To judge all deletions together would take all journals at once, so the model allows it.
 
+It later found another. A use that 0.11.0 had left unnoted got a note from a journal that had restored it from a receipt, and so lost its objection, but only in some orders of merging. A use that precedes its note now stays unnoted.
+
 ## Which retention is the latest?
 
 | option | |

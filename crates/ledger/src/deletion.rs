@@ -39,7 +39,16 @@ pub struct Past {
 
 /// The fold of one store's entry: each of its uses, with the foundings in which keepers have noted it.
 #[derive(Clone, Debug, Default)]
-pub struct Uses(BTreeMap<u64, BTreeSet<u64>>);
+pub struct Uses(BTreeMap<u64, Use>);
+
+#[derive(Clone, Debug, Default)]
+struct Use {
+    /// Those in which it was noted.
+    foundings: BTreeSet<u64>,
+    /// Whether it came before any note of it. A later note is from a journal that has restored it, and changes nothing,
+    /// or the verdict on a deletion would depend on the order of merging.
+    is_unnoted: bool,
+}
 
 /// Why a ledger doesn't take another's deletion. The later ones have the better grounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,15 +66,15 @@ pub enum Objection {
 impl Uses {
     pub fn apply(&mut self, fact: &Fact) {
         if let Body::Note(Note::Used { number, founding, .. }) = fact.body {
-            self.0.entry(number).or_default().insert(founding);
+            self.0.entry(number).or_default().foundings.insert(founding);
         } else if let Some(number) = fact.use_of_store() {
-            self.0.entry(number).or_default();
+            self.0.entry(number).or_insert(Use { foundings: BTreeSet::new(), is_unnoted: true });
         }
     }
 
-    fn unlisted_in(&self, deletion: &Deletion) -> impl Iterator<Item = &BTreeSet<u64>> {
+    fn unlisted_in(&self, deletion: &Deletion) -> impl Iterator<Item = &Use> {
         let listed = BTreeSet::from_iter(&deletion.uses);
-        self.0.iter().filter(move |(number, _)| !listed.contains(number)).map(|(_, noted)| noted)
+        self.0.iter().filter(move |(number, _)| !listed.contains(number)).map(|(_, it)| it)
     }
 }
 
@@ -78,10 +87,11 @@ impl Deletion {
     /// A deletion of a store with these `uses`, from a ledger of which `fleet` has the facts about the whole fleet.
     pub fn new(name: String, by: Option<String>, at_ms: u64, uses: &Uses, fleet: &Catalog) -> Self {
         let mut listed = Vec::from_iter(&uses.0);
-        listed.sort_by_key(|(_, noted)| !noted.is_empty());
+        listed.sort_by_key(|(_, it)| !it.is_unnoted);
         let listed = BTreeSet::from_iter(listed.iter().take(Self::MAX_USES).map(|(it, _)| **it));
         let latest = fleet.foundings.iter().rev().take(Self::LATEST_FOUNDINGS);
-        let foundings = BTreeSet::from_iter(uses.0.values().flatten().chain(latest).copied());
+        let noted = uses.0.values().flat_map(|it| &it.foundings);
+        let foundings = BTreeSet::from_iter(noted.chain(latest).copied());
         let past = Past { foundings, restores: fleet.retentions().restores.clone() };
         Self { name, by, at_ms, uses: listed.into_iter().collect(), past }
     }
@@ -91,11 +101,11 @@ impl Deletion {
         if !fleet.overruled.is_empty() && fleet.overruled.contains(&self.number()) {
             return Some(Objection::NewUse);
         }
-        let of_use = |noted: &BTreeSet<u64>| {
-            if noted.is_empty() {
-                return Some(Objection::UnnotedUse);
+        let of_use = |it: &Use| {
+            if !it.foundings.is_subset(&self.past.foundings) {
+                return Some(Objection::NewUse);
             }
-            (!noted.is_subset(&self.past.foundings)).then_some(Objection::NewUse)
+            it.is_unnoted.then_some(Objection::UnnotedUse)
         };
         let is_set_anew =
             self.by.is_none() && fleet.retentions().is_set_after_other_than(&self.past.restores);

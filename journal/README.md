@@ -133,6 +133,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Two nights](two-nights.md): what a report could and could not tell, and what hid a new bug.
 - [The runs that a hunt owes](owed-runs.md): where a chosen run is recorded, and when to stop choosing.
 - [Futures by strikes](futures-by-strikes.md): how `explain` leaves out a fault, whatever set it off.
+- [A title, and the evidence behind it](title-and-evidence.md): what makes two failures the same.
 - [What wasn't judged hasn't passed](unjudged.md): controls that seek the evidence, and what each costs.
 - [Spans that come again, or never end](spans-that-come-again.md): one rule for measures.
 - [What a fork freezes](what-a-fork-freezes.md): each draw is a seed's own, or is named.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # What goes wrong: a thread ends with "invariants broken:", and a second line that isn't indented. With one problem known, another passes.
-# The promise: R90, and docs/verdicts.md: "Evidence is the whole message".
+# The promise is in docs/verdicts.md: "Evidence is the whole message".
 # The cause: a host's passage (kernel/src/supervisor/lines/passage.rs) doesn't say which lines were written at once, and may lack them.
 # A fix: keep the rest of a cue's write in its passage, and mark where that ends.
 . "$(dirname "$(realpath "$0")")/../../lib/common.sh"

@@ -250,7 +250,11 @@ fn a_budget_that_only_untouched_pages_break_leaves_the_run_undecided() {
         let daemon =
             format!("{{ path: python3, args: [-Ic, '{code}'], expected_final_state: running }}");
         let (bench, ended) = attempt(&[("a", daemon)], "{ do: memory_limit, at: 1s, size: 64MiB }");
-        let said = ended.expect(1).says("has broken its `memory_limit`").says("SIGKILL, evidence: ").stderr;
+        let said = ended
+            .expect(1)
+            .says("has broken its `memory_limit`")
+            .says("SIGKILL, evidence: ")
+            .stderr;
         assert_eq!(said.contains("could not be decided"), !is_decided, "{said}");
         bench.tidelock("replay run --disturb --pack").says("identical");
     }

@@ -300,6 +300,11 @@ fn a_reader_takes_little_memory_whatever_the_run_names() {
     run.write_folder(&bench.path("costly"));
     limited(2, "bundle costly").expect(0);
     limited(3, "trace scenario costly").expect(2).says("out of all proportion");
+    let crowded = costly.to_string().replace("129000", "900000");
+    run.edit("trace/attachments/scenario.yaml", &mut |_| crowded.clone().into());
+    run.write_folder(&bench.path("crowded"));
+    limited(2, "bundle crowded").expect(0);
+    limited(3, "trace scenario crowded").expect(2).says("more than 129000 hosts");
 
     bench.tidelock("sweep scenario.yaml --seeds 1 --store store").expect(0);
     bench.store("store").forge_request(1, 10_000_000);

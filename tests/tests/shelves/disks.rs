@@ -136,14 +136,8 @@ fn a_keeper_needs_no_room_to_move_copies_and_none_waits_for_a_deletion_that_fail
     rig.start_below(&Vec::from_iter(strace.iter().map(String::as_str)), SHELF, |command| command);
     rig.wait_until_whole();
     // A shelf that is slow under strace may count as silent for a while, and `retire` then says only that.
-    let mut retired = retire(&rig, "s1").expect(0);
-    eventually("the shelf has answered", || {
-        let is_silent = retired.stdout.contains("is silent");
-        if is_silent {
-            retired = retire(&rig, "s1").expect(0);
-        }
-        !is_silent
-    });
+    let mut answers = (0..5).map(|_| retire(&rig, "s1").expect(0));
+    let retired = answers.find(|answer| !answer.stdout.contains("is silent")).unwrap();
     retired.says("can't delete");
     rig.wipe(Node::Shelf(1));
     rig.start(Node::Shelf(1));

@@ -12,13 +12,18 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
 - [abort-excused-by-old-error](abort-excused-by-old-error.md): An old `Input/output error` excused an abort
+- [aborting-hides-the-reason](aborting-hides-the-reason.md): MariaDB's `Aborting` hid the reason
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
 - [absent-half-a-call](absent-half-a-call.md): The advised `absent` line took away half of a feature
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
 - [action-splits-quoted-argument](action-splits-quoted-argument.md): The action split a quoted argument
+- [added-addresses-are-quadratic](added-addresses-are-quadratic.md): Added addresses cost a notice for each pair of hosts, even with no LAN
+- [added-subnet-has-no-broadcast](added-subnet-has-no-broadcast.md): Broadcasts to an added subnet reached nobody
+- [address-claim-crosses-partition](address-claim-crosses-partition.md): A claim to an address crossed a partition
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [allow-entry-lacks-place](allow-entry-lacks-place.md): A printed entry of `allow` permitted other bugs
 - [allow-guests-breaks-old-fetch](allow-guests-breaks-old-fetch.md): `fetch --allow-guests` failed for an expired run of 0.1.0
 - [allowed-exit-passes-failed-test](allowed-exit-passes-failed-test.md): Allowed exit passes failed test
 - [allowed-exit-stays-down](allowed-exit-stays-down.md): A server that may answer `SIGTERM` with 1 stayed down
@@ -37,6 +42,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [audit-ignores-pardons](audit-ignores-pardons.md): The audit called a fleet whole without a run that had been forgiven
 - [audit-reads-no-input](audit-reads-no-input.md): `fleet audit` read no input
 - [audit-reads-page-cache](audit-reads-page-cache.md): The audit vouched for a copy that had rotted on its disk
+- [audit-skips-restarted-shelf](audit-skips-restarted-shelf.md): An audit passed over a shelf that restarted
 - [backdated-link-mixes-builds](backdated-link-mixes-builds.md): A linked file that was overwritten and backdated mixed builds
 - [background-server-blamed](background-server-blamed.md): A server that went into the background was said to have exited
 - [backoff-spinners-never-rest](backoff-spinners-never-rest.md): Idle threads with delay loops retried each other for ever
@@ -47,6 +53,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [bad-sector-stops-keeper](bad-sector-stops-keeper.md): One bad sector kept a keeper out for ever
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
+- [bbr-never-speeds-up-again](bbr-never-speeds-up-again.md): BBR never sped up again
 - [beat-hides-tick](beat-hides-tick.md): A crowded core gives a second digest
 - [beginning-counted-by-shelves](beginning-counted-by-shelves.md): `collect` left a fork's beginning on too few machines
 - [binary-too-large](binary-too-large.md): The fixes took the binary over its limit of 48 MiB
@@ -60,6 +67,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
 - [btrfs-shelf-unsynced](btrfs-shelf-unsynced.md): A shelf on Btrfs synced nothing
+- [bucket-error-prints-token](bucket-error-prints-token.md): A bucket's error printed the session token
+- [bucket-fleet-cannot-be-installed](bucket-fleet-cannot-be-installed.md): `fleet install` left a bucket's members without its variables
+- [bucket-keeps-deleted-store](bucket-keeps-deleted-store.md): A bucket kept the traces of a store that was deleted during its outage
 - [bucket-replaces-confirmed-facts](bucket-replaces-confirmed-facts.md): A bucket could replace confirmed facts unnoticed
 - [buffer-cap-hides-drops](buffer-cap-hides-drops.md): Socket buffers could be twenty times as large as on Linux 6.1
 - [buffered-line-passes](buffered-line-passes.md): A forbidden line passed in its program's buffer
@@ -72,6 +82,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [bursts-taken-for-wait](bursts-taken-for-wait.md): A job that slept between bursts of polls was taken for a wait
 - [busy-fleet-never-races](busy-fleet-never-races.md): A busy fleet never raced a stalled job
 - [busy-poller-freezes](busy-poller-freezes.md): A poller that computed in each round froze all hosts
+- [busy-receiver-drops-slow-fragments](busy-receiver-drops-slow-fragments.md): A fast peer's fragments pushed out a slow peer's
+- [busy-store-is-deleted](busy-store-is-deleted.md): A store was deleted during its submitter's first run
 - [bystander-translated](bystander-translated.md): The control of naps translated hosts that had never napped
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
 - [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
@@ -84,8 +96,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [capsys-hides-dead-thread](capsys-hides-dead-thread.md): `capsys` hid a dead thread
 - [careful-server-blamed](careful-server-blamed.md): A server that looked before it wrote was blamed
 - [catalog-is-ignored](catalog-is-ignored.md): A Python assertion that never ran passed
+- [catalog-uploads-unread](catalog-uploads-unread.md): A sweep uploaded every source of an Antithesis catalog
 - [cgroup-counters-stay-zero](cgroup-counters-stay-zero.md): The control group's counters stayed zero
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
+- [chaos-cuts-late-installation](chaos-cuts-late-installation.md): Chaos cut a late host's installation short
 - [chaos-ends-naps](chaos-ends-naps.md): Chaos that struck nothing still ended a poller's nap
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
 - [chaos-line-before-branch](chaos-line-before-branch.md): A branch could change the half second before it
@@ -104,10 +118,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-sees-own-myid](checker-sees-own-myid.md): `diff -r` fails replicas for their unchanged `myid`
 - [checker-short-of-inodes](checker-short-of-inodes.md): A checker's room was tried with one file
+- [checker-skips-files-beside-scenario](checker-skips-files-beside-scenario.md): A checker that computed the names of its expected files found none, and passed
 - [checker-substitution-passes](checker-substitution-passes.md): A checker with `$(…)` could never fail
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
+- [churn-cuts-grace-short](churn-cuts-grace-short.md): Churn cut a stop short
 - [ci-advises-needless-checkers](ci-advises-needless-checkers.md): The CI script advised `--allow-checkers` with no checker
 - [ci-bundles-stopped-run](ci-bundles-stopped-run.md): The script for CI bundled a stopped run in place of the failure
 - [clean-page-hides-race](clean-page-hides-race.md): A clean page hid a race inside an update
@@ -116,6 +132,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cleanup-replaces-assertion](cleanup-replaces-assertion.md): A cleanup that raised an exception, or was slow, hid an assertion
 - [cleared-shm-silences-assertions](cleared-shm-silences-assertions.md): Clearing shared memory silenced assertions
 - [client-excuses-server](client-excuses-server.md): A failed client excused its server's assertion
+- [clock-read-forgets-recurrence](clock-read-forgets-recurrence.md): A read of the clock gave a counted poller a second digest
 - [clock-reads-time-out](clock-reads-time-out.md): A Redis script timed out because it read the clock
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
 - [closed-folder-called-whole](closed-folder-called-whole.md): A shelf that may not write in `blobs/` was called whole
@@ -135,6 +152,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [command-line-corners](command-line-corners.md): Three corners of the command line
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [common-line-strikes-many-picks](common-line-strikes-many-picks.md): One pick struck several hosts that printed a line together
+- [compaction-taken-for-rollback](compaction-taken-for-rollback.md): A compaction was taken for a rollback
+- [compare-has-no-lease](compare-has-no-lease.md): `compare` ordered its runs with a lease of zero
+- [compare-interval-claims-equality](compare-interval-claims-equality.md): `compare` gave an interval of no width for a rare difference
+- [compare-passes-without-interval](compare-passes-without-interval.md): A figure with no interval passed `compare`
 - [compose-files-refused](compose-files-refused.md): Compose files refused
 - [compose-forms-misread](compose-forms-misread.md): Some forms of Compose were misread
 - [compose-network-names](compose-network-names.md): Docker's names with a network's name appended didn't resolve
@@ -144,9 +165,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [config-map-is-writable](config-map-is-writable.md): Config map is writable
 - [config-vanishes-under-others-mount](config-vanishes-under-others-mount.md): A ConfigMap's file vanished under another container's mount
 - [confirmed-process-lives-on](confirmed-process-lives-on.md): A confirmed host's process lived on, and took the next host's turns
+- [connect-misses-source-rule](connect-misses-source-rule.md): A connection from an unbound socket ignored rules by source
 - [container-cpu-limit-silent](container-cpu-limit-silent.md): A container's limit on CPU time never fired
 - [container-outlives-command](container-outlives-command.md): Container outlives command
 - [containers-share-one-processor](containers-share-one-processor.md): Runs in separate containers pin themselves to the same processors
+- [control-ends-amid-partition](control-ends-amid-partition.md): A control ended while a partition still held
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
@@ -176,6 +199,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cpu-timers-are-silent](cpu-timers-are-silent.md): Far timers on CPU time didn't fire while a process computed
 - [cpython-share-depended-on-kernel](cpython-share-depended-on-kernel.md): The share of CPython's cases that pass depended on the host's kernel
 - [crash-doubles-history](crash-doubles-history.md): A crash between two copies of a line doubled a history
+- [crash-looping-pod-passes](crash-looping-pod-passes.md): A pod in `CrashLoopBackOff` passed
 - [crashed-daemon-called-finished](crashed-daemon-called-finished.md): A crashed daemon counted as finished
 - [crowded-checker-fails-seed](crowded-checker-fails-seed.md): A sweep's runs took the process ids of each other's checkers
 - [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
@@ -194,9 +218,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [damaged-osd-loops](damaged-osd-loops.md): An OSD whose disk is damaged fails for ever
 - [data-file-hides-named-error](data-file-hides-named-error.md): A data file pushed out a server's fatal message
 - [data-file-splits-signature](data-file-splits-signature.md): Rows of a data file became signatures
+- [data-races-share-signature](data-races-share-signature.md): All of Go's data races had one signature
 - [data-row-excuses-defect](data-row-excuses-defect.md): A row of a data file excused a defect
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
+- [date-step-stops-fleet](date-step-stops-fleet.md): A step of one keeper's date stopped a fleet that had a dead keeper
+- [dead-claim-hides-backup](dead-claim-hides-backup.md): A dead master hid the backup on another LAN
 - [dead-disk-called-serving](dead-disk-called-serving.md): A shelf whose disk had turned read-only was called serving
 - [dead-keeper-stops-full-reads](dead-keeper-stops-full-reads.md): A dead keeper stopped reads from full ones
 - [dead-name-locks-keepers-out](dead-name-locks-keepers-out.md): A dead keeper's name kept the others out
@@ -206,13 +233,17 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [deadline-blames-driver](deadline-blames-driver.md): Deadline blames driver
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
 - [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
+- [debugging-never-packs](debugging-never-packs.md): A run that fitted only when packed could not be looked into
+- [default-buffers-skip-unix-sockets](default-buffers-skip-unix-sockets.md): The default buffers skipped Unix and netlink sockets
 - [default-variable-names-lost-group](default-variable-names-lost-group.md): `shrink` couldn't leave out a host if a default variable named its group
 - [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
 - [defect-shares-excuse](defect-shares-excuse.md): A defect shared the excuse of one like it
 - [deferred-ring-guest-hung](deferred-ring-guest-hung.md): The guest `io_uring_rings` hung on Linux 6.18
 - [deleted-files-stayed-in-memory](deleted-files-stayed-in-memory.md): The text of deleted files stayed in memory
+- [deleted-store-leaves-traces](deleted-store-leaves-traces.md): A killed worker's trace outlasted its store
 - [detach-trusts-layer](detach-trusts-layer.md): A sweep that detached didn't notice a changed file
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
+- [detached-screen-never-stops](detached-screen-never-stops.md): A detached sweep went on believing its screens
 - [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
 - [diff-misses-discarded-data](diff-misses-discarded-data.md): `diff` called runs identical that moved different data (K76)
 - [diff-prints-equal-lines](diff-prints-equal-lines.md): `diff` showed two equal lines as the difference
@@ -234,6 +265,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [dotnet-iret-stops-auto](dotnet-iret-stops-auto.md): A caught NullReferenceException stopped a counted .NET
 - [dotted-name-unverifiable](dotted-name-unverifiable.md): A fleet whose names ended in a dot never started
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
+- [downed-link-keeps-neighbours](downed-link-keeps-neighbours.md): A link that went down kept its neighbours
+- [downed-link-still-receives](downed-link-still-receives.md): A host whose link was down went on receiving
+- [drill-deletes-original](drill-deletes-original.md): A deletion in a drill reached the real fleet
 - [driver-lost-with-its-container](driver-lost-with-its-container.md): A sweep passed though its only driver never got to its end
 - [driver-stays-in-2000](driver-stays-in-2000.md): Driver stays in 2000
 - [dropped-strike-called-struck](dropped-strike-called-struck.md): A strike that the quiet period had dropped counted as struck
@@ -243,6 +277,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
 - [early-death-taken-for-status](early-death-taken-for-status.md): A worker that died soon after its sign passed
 - [early-listener-blamed](early-listener-blamed.md): Redis was blamed for refusing to start, if its sign was a port
+- [early-signal-hangs-run](early-signal-hangs-run.md): A signal just after a run's start could leave it asleep
 - [early-worker-misses-postponed](early-worker-misses-postponed.md): A worker that came during an election got no postponed seed
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [echoed-complaint-passes](echoed-complaint-passes.md): A subshell's echoed complaint passes
@@ -271,6 +306,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [excused-spans-pass-reached](excused-spans-pass-reached.md): Spans that were excused or missed let a bound pass
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
+- [exhausted-ports-stall-run](exhausted-ports-stall-run.md): A client without free ports stalled the run
+- [exit-swallows-other-reports](exit-swallows-other-reports.md): An exit swallowed the reports before its last
 - [exit-taken-for-launch](exit-taken-for-launch.md): A server's exit with 0 was taken for a launch
 - [exits-cost-more-with-more-hosts](exits-cost-more-with-more-hosts.md): An exit cost more with each further host
 - [expected-failure-fails-test](expected-failure-fails-test.md): `unittest.expectedFailure` failed a marked test
@@ -315,13 +352,17 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [fetch-runs-programs](fetch-runs-programs.md): `fetch` runs a stranger's programs
 - [fetched-run-tests-guess](fetched-run-tests-guess.md): A fetched run told its store whether a guess at a file was right
 - [file-code-unlike-in-cache](file-code-unlike-in-cache.md): Code from a file did something else when generated code had called it
+- [file-operand-panics](file-operand-panics.md): A prepared file's text was taken for a width
 - [file-size-limit-misnamed](file-size-limit-misnamed.md): A large `ulimit -f` was reported as a lack of memory
+- [filter-ignores-source-rule](filter-ignores-source-rule.md): The reverse path filter ignored rules by source
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
 - [filtered-server-cannot-give-up](filtered-server-cannot-give-up.md): A server behind a filter was blamed for giving up
 - [final-reads-disagree-passes](final-reads-disagree-passes.md): Of two final reads at once, only one was judged
 - [finally-hides-lookup](finally-hides-lookup.md): A cleanup that failed hid the failed lookup beside it
 - [finished-before-synced](finished-before-synced.md): A seed was reported before its record was synced
 - [finished-job-reruns-step](finished-job-reruns-step.md): A step was run again for a background job that had done its work
+- [finished-order-stands](finished-order-stands.md): A finished order stood for good
+- [firewall-hits-wrong-holder](firewall-hits-wrong-holder.md): A firewall against the old master dropped the new one's packets
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
 - [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
 - [first-run-never-remade](first-run-never-remade.md): An interrupted sweep's first run was never made again
@@ -330,29 +371,36 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [first-variant-taken](first-variant-taken.md): First variant taken
 - [fleet-corners](fleet-corners.md): Small faults in the commands for sweeps and fleets
 - [fleet-hunt-ignores-core-time](fleet-hunt-ignores-core-time.md): A hunt on a fleet never ended beside a looping seed
+- [fleet-hunt-overspends](fleet-hunt-overspends.md): A hunt on a fleet spent many times its core time
 - [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
 - [folder-kind-stops-a-run](folder-kind-stops-a-run.md): A second `test -d` of a shared folder stopped a run
+- [folder-walker-voids-runs](folder-walker-voids-runs.md): A `du` beside a checker left its run without a result
 - [follow-ignores-ipv6-fragments](follow-ignores-ipv6-fragments.md): `trace follow` didn't see IPv6's fragments
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
 - [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
 - [fork-advice-skips-chaos](fork-advice-skips-chaos.md): A hunt advised a fork that came after all chaos
 - [fork-after-the-end](fork-after-the-end.md): A sweep passed whose runs all ended before their fork
+- [fork-freezes-seed-placeholder](fork-freezes-seed-placeholder.md): A fork gave every seed the same `{seed}`
+- [fork-freezes-wiped-host](fork-freezes-wiped-host.md): A forked hunt wiped the same replica in every seed
 - [fork-freezes-workload](fork-freezes-workload.md): After a fork, every seed made the same operations
 - [forked-comparison-claims-noise](forked-comparison-claims-noise.md): A comparison of forks called noise a difference
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
 - [forks-multiply-memory-limit](forks-multiply-memory-limit.md): Forks and untouched memory broke a container's limit
 - [forks-order-alike](forks-order-alike.md): All the seeds of a fork ordered the same faults
+- [forward-breaks-connections](forward-breaks-connections.md): Connections broke when a NAT's forward came or went
 - [forwarded-signal-loses-grace](forwarded-signal-loses-grace.md): A server to which its script forwarded `SIGTERM` lost its grace
 - [forwarded-signal-unjudged](forwarded-signal-unjudged.md): A server's answer to a forwarded signal wasn't judged
 - [four-socket-corners](four-socket-corners.md): Four small differences of sockets from Linux's
 - [fourth-outcome](fourth-outcome.md): `results --json` gave an outcome that scripts don't know
 - [freed-room-hides-excess](freed-room-hides-excess.md): Freed room hid what scattered stores had overdrawn
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
+- [full-bucket-is-whole](full-bucket-is-whole.md): A fleet whose bucket took no writes was called whole
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-never-tears](full-disk-never-tears.md): A disk that filled up never cut a write short
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-disk-passes-checker](full-disk-passes-checker.md): A checker on a full disk passed a wrong run
+- [full-disk-unpacks-for-good](full-disk-unpacks-for-good.md): A full disk was remembered as a trait of the program
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
 - [full-keeper-stops-repairs](full-keeper-stops-repairs.md): An elected keeper with a full disk mended no blob
 - [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
@@ -384,10 +432,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [given-up-journal-missed-again](given-up-journal-missed-again.md): A journal that was given up was missed again
 - [given-up-result-called-rollback](given-up-result-called-rollback.md): A result that was given up was called a rollback
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
+- [go-handler-panic-named-by-client](go-handler-panic-named-by-client.md): A panic in a handler of Go's was named by its client
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
 - [go-signal-excuses-dead-daemon](go-signal-excuses-dead-daemon.md): The excuse for Redis's saving child covers a failed daemon
+- [go-stack-hides-fatal-line](go-stack-hides-fatal-line.md): Go's stack hid the fatal line before it
 - [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
 - [graph-changes-defaults](graph-changes-defaults.md): A graph switched a scenario to Shadow's defaults
+- [graph-limit-unreachable](graph-limit-unreachable.md): The 10,000 graph nodes that are allowed didn't fit
 - [grep-of-sign-taken-for-server](grep-of-sign-taken-for-server.md): A grep of the log was taken for the server
 - [group-limit-not-obeyed](group-limit-not-obeyed.md): A socket could join any number of IPv4 groups
 - [growing-log-stops-pytest](growing-log-stops-pytest.md): A growing log stopped a marked test
@@ -430,9 +481,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [hung-command-passes](hung-command-passes.md): A test command that hung passed
 - [hung-disk-spares-reads](hung-disk-spares-reads.md): A hung disk served reads that no cache could have had
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
+- [hung-driver-passes-beside-eventually](hung-driver-passes-beside-eventually.md): A driver that hung now and then passed beside an `eventually_`
 - [hung-keeper-not-skipped](hung-keeper-not-skipped.md): `--without` didn't skip a keeper whose disk hung
 - [hung-keeper-takes-upload](hung-keeper-takes-upload.md): A sweep waited for ever on a keeper whose disk hung
 - [hung-shelf-not-replaced](hung-shelf-not-replaced.md): A shelf whose disk hung was not replaced
+- [hunt-billed-for-others](hunt-billed-for-others.md): A hunt paid for other sweeps, and passed after a few runs
 - [hunt-charged-others-cpu](hunt-charged-others-cpu.md): A hunt was charged for other users' jobs
 - [hunt-drops-crashed-run](hunt-drops-crashed-run.md): A hunt drops a costly run, crash and all
 - [hunt-drops-failure](hunt-drops-failure.md): A hunt stored a failure, and exited with 0
@@ -441,6 +494,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [hunt-ends-detached](hunt-ends-detached.md): A hunt that ended deleted a detached sweep's jobs
 - [hunt-exit-status](hunt-exit-status.md): A hunt exited with 0 after failures, and with 1 after none
 - [hunt-forgets-lost](hunt-forgets-lost.md): A resumed hunt forgot the runs that were set aside
+- [hunt-is-silent-on-excused-failures](hunt-is-silent-on-excused-failures.md): A hunt didn't name what it had let pass
 - [hunt-moves-date](hunt-moves-date.md): A hunt put off the jump that sets the date
 - [hunt-never-begins](hunt-never-begins.md): Chaos waited for a spare that never started
 - [hunt-never-recovers](hunt-never-recovers.md): A hunt never recovers from a machine that was too small
@@ -474,13 +528,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [incoming-latency-drops](incoming-latency-drops.md): Added latency dropped incoming packets
 - [incomplete-credentials-ask-metadata](incomplete-credentials-ask-metadata.md): Incomplete `AWS_` variables would have led to the metadata service
 - [indented-error-unheard](indented-error-unheard.md): An indenting logger's errors were taken for frames
+- [inflated-memory-refuses-workers](inflated-memory-refuses-workers.md): An estimate of memory refused a sweep that would have fitted
 - [init-cannot-seed-volume](init-cannot-seed-volume.md): An init container could not seed a volume
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [injected-sigbus-fails-run](injected-sigbus-fails-run.md): A process was blamed for the SIGBUS of a `disk_full` fault
+- [install-restarts-cut-off-keeper](install-restarts-cut-off-keeper.md): `fleet install` restarted a keeper whose vote was needed
 - [installation-lost](installation-lost.md): A power cut took back a server's installation
 - [installed-hard-links-split](installed-hard-links-split.md): Installed hard links were separate files
 - [installed-link-hides-shared-change](installed-link-hides-shared-change.md): An installed hard link hid a change in a shared volume
 - [installed-private-map-stale](installed-private-map-stale.md): A writable private mapping of an installed file missed a later write
+- [installed-worker-cannot-run-checkers](installed-worker-cannot-run-checkers.md): An installed worker could not run checkers under systemd 257
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
 - [ip-block-misses-name-server](ip-block-misses-name-server.md): An `ipBlock` for the name server admitted no lookup
@@ -499,9 +556,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [journalless-shelf-unsynced](journalless-shelf-unsynced.md): A shelf on ext4 with no journal lost confirmed copies
 - [junit-command-lost-store](junit-command-lost-store.md): The commands in the script's JUnit file named a deleted store
 - [jvm-misses-memory-limit](jvm-misses-memory-limit.md): A JVM didn't see its container's limit
+- [keep-pattern-never-matches](keep-pattern-never-matches.md): A `--keep` that could match nothing was accepted
 - [keep-stores-inits-copy](keep-stores-inits-copy.md): A checker got an init container's copy
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
+- [keeper-date-ends-workers](keeper-date-ends-workers.md): One keeper's wrong date ended the workers
 - [keeper-etcd-loops](keeper-etcd-loops.md): A keeper with an older etcd tried to join for ever
+- [keeper-in-memory](keeper-in-memory.md): A keeper accepted a folder in memory
 - [keeper-link-loses-runs](keeper-link-loses-runs.md): A bad link to the elected keeper had every copy recorded as lost
 - [keeper-memory-restored](keeper-memory-restored.md): A keeper whose memory goes back with no clock to show it can deny a fact
 - [keeper-waits-for-dead](keeper-waits-for-dead.md): Of three keepers, one that restarts waits for a dead one
@@ -521,6 +581,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-pull-leaves-draft](killed-pull-leaves-draft.md): Killed pull leaves draft
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
 - [killed-submitter-loses-freed-input](killed-submitter-loses-freed-input.md): A killed submitter could leave a store without an input
+- [known-anomaly-hides-one-at-its-key](known-anomaly-hides-one-at-its-key.md): A known anomaly hid another at its key
+- [known-crash-excuses-any-hang](known-crash-excuses-any-hang.md): One known crash excused every hang
 - [known-cycle-hides-another](known-cycle-hides-another.md): A known anomaly of transactions hid another
 - [known-doubt-excuses-every-run](known-doubt-excuses-every-run.md): A server that answered no read passed the night
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
@@ -536,6 +598,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [large-fact-unrepairable](large-fact-unrepairable.md): A long list of files could not be repaired
 - [large-facts-multiply](large-facts-multiply.md): References to one large fact multiplied a reader's memory
 - [large-input-kills-sweep](large-input-kills-sweep.md): A large input got a sweep killed where a plain run fitted
+- [large-may-fail-is-quadratic](large-may-fail-is-quadratic.md): Chaos in a large group cost the square of the group
 - [large-orders-unseat-keeper](large-orders-unseat-keeper.md): A few large orders unseated every keeper that was elected
 - [large-result-stops-store](large-result-stops-store.md): One rotten byte in a large result stopped a whole store
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
@@ -555,6 +618,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
 - [latency-entry-moves-losses](latency-entry-moves-losses.md): Removing an entry that slowed links moved the losses of another
 - [later-etcd-accepted](later-etcd-accepted.md): A keeper took an etcd that it wasn't made for
+- [later-lines-lack-evidence](later-lines-lack-evidence.md): Only the first line of a message was evidence
+- [later-spans-unmeasured](later-spans-unmeasured.md): Only the first span with an id was measured
 - [later-stop-forgets-zombie](later-stop-forgets-zombie.md): A later fault excused a server that had long been dead
 - [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
 - [layer-names-seed](layer-names-seed.md): A store's writer could choose a seed that your machine ran
@@ -574,18 +639,23 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [like-calls-livelock-fixed](like-calls-livelock-fixed.md): `hunt --like` calls a livelock fixed
 - [like-calls-unfixed-hang-fixed](like-calls-unfixed-hang-fixed.md): `hunt --like` called a hang fixed whose kill no longer struck
 - [like-counts-undecided](like-counts-undecided.md): `hunt --like` called a bug fixed on trials that were all undecided
+- [like-fixed-by-known-crash](like-fixed-by-known-crash.md): A known crash made another bug look fixed
 - [like-fixed-by-one-start](like-fixed-by-one-start.md): `hunt --like --fork-at` called an unchanged bug fixed
 - [like-fixed-despite-failures](like-fixed-despite-failures.md): `hunt --like` says "fixed" while trials fail
 - [like-fixed-unstruck](like-fixed-unstruck.md): `hunt --like` says "fixed" though the fault never struck
 - [like-fixed-without-chaos](like-fixed-without-chaos.md): `hunt --like` called a bug fixed on trials with no fault
+- [like-ignores-failure-in-store](like-ignores-failure-in-store.md): `hunt --like` ignored a failure in its store
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
 - [like-never-calls-hang-fixed](like-never-calls-hang-fixed.md): `hunt --like` never called a hang fixed
+- [like-unlists-known-failure](like-unlists-known-failure.md): `hunt --like` took a known failure for the bug
 - [line-appended-to-lent-page](line-appended-to-lent-page.md): A line that was appended into a spliced page made a hung server pass
 - [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
 - [line-overwrites-lent-page](line-overwrites-lent-page.md): A line that overwrote a spliced page made a hung server pass
 - [link-excuses-other-thread](link-excuses-other-thread.md): One thread's chain of exceptions excused another thread's defect
 - [linked-copy-shares-queue](linked-copy-shares-queue.md): A copy of a store that was made of hard links shared the original's queue
+- [linked-file-outside-mixes-builds](linked-file-outside-mixes-builds.md): A linked file outside the scenario's folder could be overwritten during a sweep
 - [linked-file-stops-sweep](linked-file-stops-sweep.md): A hard link to an unchanged file stopped a sweep
+- [linked-input-walks-disk](linked-input-walks-disk.md): A backup's link to an installed file became an input
 - [linked-upgrade-mixes-builds](linked-upgrade-mixes-builds.md): A version that was linked into place mixed two builds
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
@@ -598,6 +668,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
+- [logged-error-excuses-exit](logged-error-excuses-exit.md): An error that a script sent to a file excused its silent exit
 - [logged-panic-blamed](logged-panic-blamed.md): etcd was blamed for giving up on a full disk
 - [logged-retry-fails-test](logged-retry-fails-test.md): A logged retry failed a marked test
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
@@ -605,6 +676,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lone-nested-sort-freezes](lone-nested-sort-freezes.md): A counted job with code on its stack almost stood still
 - [long-invalid-instruction](long-invalid-instruction.md): A long invalid instruction raised the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
+- [long-line-entry-allows-all](long-line-entry-allows-all.md): The entry for a long line stopped before its reason
+- [long-list-of-uses-is-cut](long-list-of-uses-is-cut.md): A deletion ignored uses beyond its first 10,000
 - [long-loop-is-late](long-loop-is-late.md): A loop of many calls saw its flag late
 - [long-names-refused](long-names-refused.md): Long names refused
 - [long-panic-hides-disk-error](long-panic-hides-disk-error.md): A long stack hid the error that a panic had named
@@ -614,6 +687,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-within-passes-reached](long-within-passes-reached.md): `reached: 99%..` passed with one host in ten
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
+- [loser-inherits-name](loser-inherits-name.md): The loser of a race inherited a deleted store's name
 - [lost-bet-exhausts-machine](lost-bet-exhausts-machine.md): A lost bet could use up the machine
 - [lost-bet-ran-out-of-memory](lost-bet-ran-out-of-memory.md): A lost bet could end a run as out of memory
 - [lost-build-stalls-sweep](lost-build-stalls-sweep.md): A sweep waited for a build that only it could upload
@@ -621,9 +695,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-layer-blames-rerun](lost-layer-blames-rerun.md): A run that was lost with its list of files was called nondeterministic
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
+- [lost-run-called-whole](lost-run-called-whole.md): A lost run was taken for nondeterministic, and the fleet called whole
 - [lost-runs-return-slowly](lost-runs-return-slowly.md): Lost runs came back too slowly, and the promise check never ended
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [low-water-too-early](low-water-too-early.md): TCP was readable before its low-water mark
+- [many-absences-panic](many-absences-panic.md): `trace hosts` panicked at a month of churn
+- [many-deletions-come-back](many-deletions-come-back.md): Hundreds of deleted stores were shown after a rollback
 - [many-holes-stop-container](many-holes-stop-container.md): Memory that was given back in many holes still counted
 - [many-mappings-are-quadratic](many-mappings-are-quadratic.md): Calls on a mapped file took time in proportion to all mappings
 - [many-names-never-replay](many-names-never-replay.md): A run with many names fitted its budget, and its replay didn't
@@ -636,6 +713,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mapping-corners](mapping-corners.md): Two corners of mappings were not Linux's
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
 - [masked-data-hides-defect](masked-data-hides-defect.md): A defect that needed data like a frame was taken for a copy
+- [measures-with-forgets-set](measures-with-forgets-set.md): `measures --with` forgot the run's `--set`
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
 - [memfd-noexec-stops-runs](memfd-noexec-stops-runs.md): `vm.memfd_noexec=1` stopped every run
 - [memory-budget-child-passes](memory-budget-child-passes.md): A child could break a budget of memory again and again
@@ -644,6 +722,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [memory-limit-counts-untouched](memory-limit-counts-untouched.md): The fault `memory_limit` counts untouched pages
 - [memory-limit-holes-exhaust-mappings](memory-limit-holes-exhaust-mappings.md): Holes in a limited container's memory ended the run
 - [memory-limit-misses-reservations](memory-limit-misses-reservations.md): A large reservation escapes a limit on memory
+- [merged-pages-thrash](merged-pages-thrash.md): A run read its merged pages from the disk for ever
+- [merging-exhausts-mappings](merging-exhausts-mappings.md): Merging pages used up a process's real mappings
 - [message-from-beyond-user-space](message-from-beyond-user-space.md): Sockets, `vmsplice`, AIO and `getrandom` took a range beyond user space
 - [metered-far-branch-freezes](metered-far-branch-freezes.md): A metered loop with a far branch froze the run
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
@@ -654,6 +734,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mishandled-error-excused](mishandled-error-excused.md): An assertion that a mishandled error of the disk causes was excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
 - [missed-instruction-in-file](missed-instruction-in-file.md): An instruction that was hidden in a file reached the real processor
+- [missed-scrapes-pass-bound](missed-scrapes-pass-bound.md): Missed scrapes let a bound pass
 - [missing-claim-passes](missing-claim-passes.md): A pod with a missing claim passed
 - [mixed-lines-blamed](mixed-lines-blamed.md): An exception that is no report is blamed among other threads' text
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
@@ -662,10 +743,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mount-size-misses-unlinked-files](mount-size-misses-unlinked-files.md): Unlinked files take no room in a mount
 - [mount-sizes-pass](mount-sizes-pass.md): A mount's size and a limit on processes were left out
 - [move-loses-synced-hosts-file](move-loses-synced-hosts-file.md): A new address lost synced lines of `/etc/hosts`
+- [moved-backup-stays-silent](moved-backup-stays-silent.md): A backup that had moved in announced nothing
 - [moved-holes-escape-limit](moved-holes-escape-limit.md): Holes that were moved or made executable escaped a container's limit
+- [multicast-crosses-gap](multicast-crosses-gap.md): Multicasts passed a link that had no carrier
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
+- [mute-shelf-is-whole](mute-shelf-is-whole.md): A shelf that could not call the keepers refused all clients, and was called serving
 - [name-decides-verdict](name-decides-verdict.md): A program's name decided its verdict
 - [name-taken-twice-hides-failures](name-taken-twice-hides-failures.md): A failing sweep vanished behind another of the same name
+- [named-error-excuses-defect](named-error-excuses-defect.md): A server that went on after an error of the disk was excused by naming it later
 - [named-errors-unrecognised](named-errors-unrecognised.md): Go's logged panics and MariaDB's errors were not taken to name the disk
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [named-process-passes](named-process-passes.md): A named Python process could die unheard
@@ -675,29 +760,39 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [nap-proof-stalls-poller](nap-proof-stalls-poller.md): Proving a poller idle cost far more than its polls
 - [narrow-hold-silences-host](narrow-hold-silences-host.md): A hold on one port silenced its whole host
 - [nat-deaf-with-orders](nat-deaf-with-orders.md): A NAT dropped every packet if some process could give orders
+- [nat-joins-fragments-for-good](nat-joins-fragments-for-good.md): A NAT sent joined fragments on whole
 - [native-loop-is-late](native-loop-is-late.md): A limit: under `execution: native`, a loop of many calls sees its event late
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
 - [near-cpu-timer-silent](near-cpu-timer-silent.md): Profiling timers and a low `RLIMIT_CPU` didn't fire by default
 - [nested-dlopen-outranks-path](nested-dlopen-outranks-path.md): A constructor's `dlopen` took the cache's library before that of the search path
 - [nested-dlopen-wrong-path](nested-dlopen-wrong-path.md): A library that a constructor opened within `dlopen` was told a false path
 - [nested-search-misjudged](nested-search-misjudged.md): The linker's search within a search was missed, or seen where there was none
+- [network-settings-ignored](network-settings-ignored.md): Five settings of the network were accepted and did nothing
+- [never-recovering-server-passes](never-recovering-server-passes.md): A server that never came back passed a whole hunt
+- [new-consequence-not-shrunk](new-consequence-not-shrunk.md): `hunt --shrink` skipped a new failure that followed a known one
 - [new-stack-beyond-limit](new-stack-beyond-limit.md): A new program's stack was larger than a small limit
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
+- [nfs-folder-gives-new-digest](nfs-folder-gives-new-digest.md): Each run in a folder on NFS had another digest
 - [no-break-space-unnamed](no-break-space-unnamed.md): A no-break space gave an error that did not name it
 - [no-default-gateway](no-default-gateway.md): The default route had no gateway
 - [no-home-no-receipts](no-home-no-receipts.md): With no `HOME`, a store's rollback went unnoticed
 - [no-host-unreachable](no-host-unreachable.md): No call ever gave EHOSTUNREACH
 - [nocopy-volume-filled](nocopy-volume-filled.md): `nocopy` didn't keep an image out of a volume
+- [node-assertions-share-signature](node-assertions-share-signature.md): All of Node.js's `strictEqual` had one signature
+- [node-checker-opens-package](node-checker-opens-package.md): A checker in Node.js failed beside a `package.json`
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [nodes-read-all-sockets](nodes-read-all-sockets.md): Store nodes that shared a machine slowed each other down, until none started in time
 - [nohz-full-digest](nohz-full-digest.md): A second digest was suspected under `nohz_full`
 - [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-backup-ends-warning](old-backup-ends-warning.md): A backup of a skipped journal ended the warning
+- [old-client-cannot-reuse-name](old-client-cannot-reuse-name.md): An old client was not told why it couldn't use a deleted name
+- [old-deletion-takes-new-results](old-deletion-takes-new-results.md): An old deletion took results that were confirmed after a rollback
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-layout-hides-results](old-layout-hides-results.md): An earlier release's files hid all of a store's results
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
+- [old-log-line-satisfies-check](old-log-line-satisfies-check.md): A start script's `tail` of the old log satisfied `must_print`
 - [old-receipts-shown](old-receipts-shown.md): A stranger's plan saw one of an earlier release's receipts
 - [old-request-excuses-kill](old-request-excuses-kill.md): An old request to end excused any later kill
 - [old-run-gets-other-faults](old-run-gets-other-faults.md): `trace scenario` gave an old run faults that it never had
@@ -714,8 +809,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [one-full-keeper-stops-founding](one-full-keeper-stops-founding.md): One full keeper kept two healthy ones from founding a cluster
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
 - [one-pods-policy-bars-all](one-pods-policy-bars-all.md): One pod's policy barred its whole set
+- [one-seed-unpacks-all](one-seed-unpacks-all.md): One seed's note in the cache cost other seeds their results
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
 - [oom-adjustment-ignored](oom-adjustment-ignored.md): `oom_kill` ignored `oom_score_adj`
+- [open-plan-never-renewed](open-plan-never-renewed.md): `fleet plan` passed over plans that it couldn't read
 - [order-misses-unseen](order-misses-unseen.md): A fault that a guest had ordered could do nothing, and its test passed
 - [order-runs-in-dead-init](order-runs-in-dead-init.md): An order ran in an ended init container
 - [ordered-history-undecided](ordered-history-undecided.md): A history that `order run` printed was undecided
@@ -724,14 +821,17 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ordered-report-unheard](ordered-report-unheard.md): An ordered command's report was heard nowhere
 - [orphan-copies-stay](orphan-copies-stay.md): Copies that the ledger never heard of were never deleted
 - [orphan-rerun-screens-for-ever](orphan-rerun-screens-for-ever.md): A seed of which only a rerun was left was screened for ever
+- [other-buffers-unread](other-buffers-unread.md): A forbidden line in Perl's or musl's buffer passed
 - [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
 - [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
 - [other-threads-end-unheard](other-threads-end-unheard.md): The end of a Ruby or Perl thread was no report
 - [other-variable-wins-endpoint](other-variable-wins-endpoint.md): `AWS_ENDPOINT_URL_S3` silently replaced `AWS_ENDPOINT`
+- [outages-join-beyond-longest](outages-join-beyond-longest.md): Outages joined to far more than `longest_outage`
 - [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
 - [output-filter-fails-client](output-filter-fails-client.md): A filter of a client's output failed the run
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
+- [outside-claim-hijacks-nat](outside-claim-hijacks-nat.md): An outsider's claim took a NAT's replies
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
 - [overlapping-crashes-stay-reachable](overlapping-crashes-stay-reachable.md): Crashes that overlapped gave no EHOSTUNREACH
 - [overlapping-orders-disagree](overlapping-orders-disagree.md): Two orders for the same seeds showed different rates
@@ -740,6 +840,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [own-address-goes-stale](own-address-goes-stale.md): A moved host's server was started with the old address
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
 - [own-folder-bars-resume](own-folder-bars-resume.md): A sweep's own folder kept it from going on
+- [own-lost-span-not-missed](own-lost-span-not-missed.md): A client's lost requests were counted nowhere
 - [own-private-files-refuse-runs](own-private-files-refuse-runs.md): Tidelock's own private files had the runs beside them refused
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
 - [own-secret-makes-bind-shared](own-secret-makes-bind-shared.md): A service shared its bind with its own secret
@@ -772,7 +873,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [passed-on-signal-unjudged](passed-on-signal-unjudged.md): A server's answer to a signal from its dying script was not judged
 - [passed-on-status-judged-twice](passed-on-status-judged-twice.md): A status that a script passed on needed a second allowance
 - [patches-can-be-read](patches-can-be-read.md): A limit: a program can read its patches
+- [path-mtu-is-quadratic](path-mtu-is-quadratic.md): Each "too big" rerouted all of a host's connections
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
+- [pause-clears-hung-recovery](pause-clears-hung-recovery.md): A pause cleared a recovery that hung
 - [paused-keeper-serves-revoked-plan](paused-keeper-serves-revoked-plan.md): A keeper that had stood still served a revoked plan
 - [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store
 - [pax-sparse-file-missing](pax-sparse-file-missing.md): Pax sparse file missing
@@ -826,10 +929,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [preload-path-split](preload-path-split.md): `debug` loaded a stranger's library if TMPDIR had a space in it
 - [printed-path-is-uploaded](printed-path-is-uploaded.md): A file that a traceback only named went into the bundle
 - [printing-deadline-loop-freezes](printing-deadline-loop-freezes.md): A loop that printed until a deadline froze all hosts
+- [private-broadcast-fails-verify](private-broadcast-fails-verify.md): `verify` guessed which packets were broadcasts
 - [private-file-shared](private-file-shared.md): A private file became readable by all in a store or a bundle
 - [private-folder-file-shared](private-folder-file-shared.md): A key that was private by its folder or its group was shared
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
+- [private-side-file-published](private-side-file-published.md): A private template, checker's file, image or scenario was copied for all to read
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-blames-side-listener](probe-blames-side-listener.md): A probe is credited to the wrong program
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
@@ -863,6 +968,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [range-ends-beyond-user-space](range-ends-beyond-user-space.md): A transfer whose range only ended beyond user space went ahead
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
+- [raw-fragment-header-panics](raw-fragment-header-panics.md): Four bytes from a raw socket panicked the simulator
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
 - [rdrand-beside-data](rdrand-beside-data.md): `rdrand` with a table after it was left unpatched
 - [read-committed-blames-buffering](read-committed-blames-buffering.md): `read_committed` blamed a store that buffers appends
@@ -881,24 +987,30 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rebuild-mixes-builds](rebuild-mixes-builds.md): A rebuild during a sweep mixed two builds
 - [rebuilt-image-ignored](rebuilt-image-ignored.md): A second import ran the old build
 - [rebuilt-late-file-fails-seed](rebuilt-late-file-fails-seed.md): A file that a build deleted and wrote again failed seeds for good
+- [receive-buffer-stops-growing](receive-buffer-stops-growing.md): TCP's receive buffer stopped growing at about 100 MB
 - [records-miss-new-address](records-miss-new-address.md): The scenario's own DNS records kept a host's old address
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
+- [rejecting-nat-forwards](rejecting-nat-forwards.md): A rejecting NAT let in packets for private addresses
 - [relative-docker-config-lost](relative-docker-config-lost.md): A relative DOCKER_CONFIG was lost
 - [relay-by-name-hides-death](relay-by-name-hides-death.md): A relay that opens its input by name hides a sign's author
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
 - [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
 - [relayed-sign-hides-server](relayed-sign-hides-server.md): A dead server passed behind `tee`
+- [released-address-is-lost](released-address-is-lost.md): An address was lost when its second holder gave it up
 - [released-pull-refused-offline](released-pull-refused-offline.md): An image that 0.1.0 had pulled was refused offline
 - [reload-ends-restart-for-good](reload-ends-restart-for-good.md): A reload in a graceful restart held the server down for good
 - [reload-entry-moves-kills](reload-entry-moves-kills.md): Removing a reload moved the kills of the same hosts
 - [reload-excuses-later-exit](reload-excuses-later-exit.md): A reload excused a server's later failure
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
+- [remembered-poll-misses-ring](remembered-poll-misses-ring.md): A remembered poll missed a change to an io_uring
+- [removing-addresses-is-cubic](removing-addresses-is-cubic.md): Removing a device's addresses cost the cube of their number
 - [renamed-closed-run-shown](renamed-closed-run-shown.md): A private copy of a run gave two users two digests
+- [renewal-is-missed](renewal-is-missed.md): A weekly `fleet plan` missed renewals
 - [reopened-stdout-freezes](reopened-stdout-freezes.md): A loop that printed to `/dev/stdout` held the clock back
 - [repair-advises-itself](repair-advises-itself.md): A repair advised itself for ever
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
@@ -926,13 +1038,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [restart-always-kills-daemon](restart-always-kills-daemon.md): `restart: always` killed a healthy daemon
 - [restart-delay-guessed](restart-delay-guessed.md): Whether `restart_delay` applied was guessed
 - [restart-delay-never-resets](restart-delay-never-resets.md): A restart's delay never went back
+- [restart-for-each-path](restart-for-each-path.md): A run began again for each of its programs
 - [restart-hides-assert](restart-hides-assert.md): A restart policy hid failed assertions
 - [restart-opens-backup](restart-opens-backup.md): An OSD that was started again took a backup past the gate
 - [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
 - [restarted-relays-restart-run](restarted-relays-restart-run.md): A relay that made a new key after a crash had the run begin again
+- [restore-forgets-moved-copies](restore-forgets-moved-copies.md): A restore of the keepers forgot the copies that had been moved since
 - [restore-outruns-guard](restore-outruns-guard.md): Restoring a snapshot went far beyond the budget
 - [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
+- [restored-retention-deletes-kept-store](restored-retention-deletes-kept-store.md): A restored retention deleted a store that a confirmed `--keep` protected
 - [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
 - [results-can-be-forged](results-can-be-forged.md): Whoever may write to a store can forge a result
 - [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
@@ -942,6 +1057,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
 - [returning-journal-deletes-new-store](returning-journal-deletes-new-store.md): A skipped journal's return deleted a store that had been begun again
 - [returning-keeper-undoes-deletion](returning-keeper-undoes-deletion.md): A skipped keeper's return brought back a deleted store
+- [returning-keeper-undoes-keep](returning-keeper-undoes-keep.md): A skipped keeper's return undid a later setting of the retention
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
@@ -950,6 +1066,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
 - [rollback-at-end-passes](rollback-at-end-passes.md): A sweep passed with results that had gone back
 - [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
+- [rollback-mended-in-silence](rollback-mended-in-silence.md): A rollback was mended with no warning
 - [rollback-revives-deleted-store](rollback-revives-deleted-store.md): A deleted store came back after a rollback of all keepers
 - [rollback-strands-sweep](rollback-strands-sweep.md): A sweep waited for an order that had gone back
 - [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counted as finished until something read it
@@ -962,6 +1079,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [route-with-bbr-was-invalid](route-with-bbr-was-invalid.md): A route with `congctl bbr` got `EINVAL`, and didn't stop the run
 - [router-without-a-process-forwarded-nothing](router-without-a-process-forwarded-nothing.md): A router with no process ignored its `sysctls`
+- [routine-line-splits-signature](routine-line-splits-signature.md): A routine line before a traceback split a signature
 - [rseq-cpu-not-rewritten](rseq-cpu-not-rewritten.md): A correct MongoDB crashed, since a thread's `rseq` area was not rewritten
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
 - [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
@@ -972,18 +1090,23 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [s3-mismatches](s3-mismatches.md): The S3 client misread three of Amazon's answers
 - [same-length-hides-defect](same-length-hides-defect.md): A defect passed if its program logged as many bytes without it
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
+- [sample-multiplies-large-process](sample-multiplies-large-process.md): One large process in a sample counted many times
 - [sampled-ticks-two-digests](sampled-ticks-two-digests.md): A job near the limit had two digests
+- [sanitizer-report-named-by-interceptor](sanitizer-report-named-by-interceptor.md): A sanitizer's report was named by its interceptor
 - [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
 - [scattered-stores-pass-disk-size](scattered-stores-pass-disk-size.md): Scattered stores outgrew the disk, and passed
 - [scattered-zeros-take-no-room](scattered-zeros-take-no-room.md): Zeros that a scattered loop stored took no room
 - [screen-crashed-on-merged-pages](screen-crashed-on-merged-pages.md): A screen crashed on merged pages, if the disk was `noexec`
+- [screen-hides-wild-pointer](screen-hides-wild-pointer.md): A screen packed even a few hosts, and so hid a wild pointer
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [screened-hunt-skips-control](screened-hunt-skips-control.md): A screened hunt passed an exit that only looked like giving up
 - [screened-seed-never-rerun](screened-seed-never-rerun.md): A higher `--rerun-percent` passed over seeds that had kept no trace
 - [screened-seed-waits-unseen](screened-seed-waits-unseen.md): A screened seed that waited for a file was run without end
 - [screens-failure-lost-to-a-kill](screens-failure-lost-to-a-kill.md): A screen's failure was lost if its worker was killed, or if a checker had found it
 - [screens-failure-lost-to-a-second-try](screens-failure-lost-to-a-second-try.md): A screen's failure was lost if its exact run gave no result
 - [script-allowance-covers-any-daemon](script-allowance-covers-any-daemon.md): A script's allowance covered any daemon
 - [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
+- [sdk-search-gives-up-silently](sdk-search-gives-up-silently.md): `import` gave up its search for the SDK in silence
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
 - [sealed-write-refused-whole](sealed-write-refused-whole.md): A write past the end of a file with `F_SEAL_GROW` was refused whole
 - [search-excuses-daemon](search-excuses-daemon.md): A search that found nothing excused a daemon
@@ -991,6 +1114,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [second-daemon-loses-grace](second-daemon-loses-grace.md): The slower of two daemons lost its grace
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
 - [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
+- [second-forward-is-dead](second-forward-is-dead.md): Of two forwards to one port, only the lower worked
 - [second-repair-loses-beginning](second-repair-loses-beginning.md): A second repair left a forked run without its beginning
 - [second-repair-trusts-order](second-repair-trusts-order.md): A second repair left expired runs without their files
 - [second-run-repeats-first-seed](second-run-repeats-first-seed.md): `--detach` looked for drawn names with the first seed again
@@ -999,6 +1123,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [section-disguised-for-gdb](section-disguised-for-gdb.md): A section that gdb read otherwise than we did forged a line
 - [seed-left-to-hung-worker](seed-left-to-hung-worker.md): A seed that had failed once was left to a hung worker
 - [seeds-differ-before-fork](seeds-differ-before-fork.md): Seeds differed before their fork
+- [seen-write-hides-loss](seen-write-hides-loss.md): A write that had timed out hid a later loss
 - [segment-selector](segment-selector.md): A segment selector gave two digests
 - [self-driving-package-passes](self-driving-package-passes.md): An imported package passed with a false assertion
 - [sent-report-passes](sent-report-passes.md): A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
@@ -1023,6 +1148,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shared-folder-time-stands](shared-folder-time-stands.md): A shared folder's time missed another's renames and removals
 - [shared-folder-watch-misses](shared-folder-watch-misses.md): A watch on a shared folder missed changes of its files
 - [shared-hard-link-hides-change](shared-hard-link-hides-change.md): A hard link hides a change in a shared volume
+- [shared-home-workers-delete-runs](shared-home-workers-delete-runs.md): Workers that shared a home on NFS removed each other's runs
 - [shared-idle-look-stops-run](shared-idle-look-stops-run.md): A look whose answer is ignored stops a run
 - [shared-lock-has-two-holders](shared-lock-has-two-holders.md): A lock on a shared volume had two holders
 - [shared-log-credits-others-lines](shared-log-credits-others-lines.md): A host was credited with another's lines of a common log
@@ -1037,6 +1163,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shared-zeros-are-not-resident](shared-zeros-are-not-resident.md): Shared memory that was filled with zeros didn't count as resident
 - [shebang-script-drops-status](shebang-script-drops-status.md): A script that was run by its `#!` line dropped its server's status
 - [shebang-subshell-fails-server](shebang-subshell-fails-server.md): A subshell that had found nothing failed a healthy server
+- [shelf-date-stalls-whole-fleet](shelf-date-stalls-whole-fleet.md): A shelf whose date was past the plans' end stopped all runs in silence
 - [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
 - [shelf-passes-for-keeper](shelf-passes-for-keeper.md): A shelf's certificate passed for a keeper's
 - [shelf-start-waits-for-others-writes](shelf-start-waits-for-others-writes.md): A shelf's start waited for other programs' writes
@@ -1054,6 +1181,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
 - [shrunk-fork-stays-undecided](shrunk-fork-stays-undecided.md): A shrunk scenario could never pass
 - [shrunk-loses-sometimes](shrunk-loses-sometimes.md): A shrunk scenario cut off an assertion's time
+- [shrunk-scenario-freezes-seed](shrunk-scenario-freezes-seed.md): A shrunk scenario had `{seed}` as a number
 - [shrunk-site-fails-fix](shrunk-site-fails-fix.md): A shrunk scenario failed for ever once its bug was fixed
 - [shrunk-waives-failed-assertion](shrunk-waives-failed-assertion.md): `shrink` waived the very assertion that had failed
 - [shrunk-waives-listed-trigger](shrunk-waives-listed-trigger.md): `shrink` waived the user's own trigger
@@ -1062,6 +1190,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
 - [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
 - [sick-machine-checker-believed](sick-machine-checker-believed.md): A checker's failure on a sick machine was believed
+- [sick-pass-overrules-failure](sick-pass-overrules-failure.md): A sweep that was resumed on a sick machine overruled its true failures
 - [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
 - [side-programs-blamed-at-stop](side-programs-blamed-at-stop.md): Programs beside a server were blamed at its stop
 - [sidecar-awaited-until-ready](sidecar-awaited-until-ready.md): Sidecar awaited until ready
@@ -1069,6 +1198,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [sigio-spinner-freezes](sigio-spinner-freezes.md): A spinner never got its SIGIO
 - [signal-check-ends-job-early](signal-check-ends-job-early.md): A job that polled between its parts was taken for an event loop
 - [signalled-zombie-passes](signalled-zombie-passes.md): A server that died of `SIGPIPE` passed if nobody waited for it
+- [signature-keeps-units-and-addresses](signature-keeps-units-and-addresses.md): One bug had a signature for each unit and address
 - [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
 - [signed-numbers-split-signature](signed-numbers-split-signature.md): A number's sign split a signature
 - [sigstop-leaves-su-stopped](sigstop-leaves-su-stopped.md): A fault's `SIGSTOP` left `su` stopped for good
@@ -1077,12 +1207,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [skippable-frame-refused](skippable-frame-refused.md): Skippable frame refused
 - [slow-anytime-is-asked-about](slow-anytime-is-asked-about.md): A slow `anytime_` command was taken to hang
+- [slow-clock-deletes-new-store](slow-clock-deletes-new-store.md): The retention deleted a new store whose submitter's date was behind
 - [slow-disk-copy-hangs](slow-disk-copy-hangs.md): A copy between two slow files never returned
 - [slow-disk-wakes-all](slow-disk-wakes-all.md): Under `slow_disk`, each finished sync woke every waiter
 - [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
 - [slow-msync-copies-whole-file](slow-msync-copies-whole-file.md): A slow `msync` compared the whole file
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
 - [slow-poller-never-counted](slow-poller-never-counted.md): A worker that polled seldom froze all hosts
+- [slow-sample-excuses-leavers](slow-sample-excuses-leavers.md): One slow sample excused every host that left
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
 - [slow-spinner-no-result](slow-spinner-no-result.md): A slow loop used up `cpu_budget` on its way to being counted
 - [slow-store-multiplies-writes](slow-store-multiplies-writes.md): A slow link got a write for every shelf
@@ -1092,9 +1224,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
 - [small-lag-passes](small-lag-passes.md): Small lags added up, and hid a failure
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
+- [small-receive-buffer-never-grows](small-receive-buffer-never-grows.md): A small receive buffer never grew
 - [small-write-cut](small-write-cut.md): Chaos cut a small write to a nearly empty socket
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
 - [snapshot-exceeds-budget](snapshot-exceeds-budget.md): A snapshot of a preforking server took many times its budget
+- [snapshot-misses-later-link](snapshot-misses-later-link.md): A snapshot served a scenario whose later link differed
 - [snapshot-of-skipped-journal](snapshot-of-skipped-journal.md): A snapshot of a skipped keeper's whole disk ended the warning
 - [snapshot-unsaved-near-budget](snapshot-unsaved-near-budget.md): A snapshot was sometimes not saved near the memory budget
 - [snapshot-unused-on-6.1](snapshot-unused-on-6.1.md): A restored run could begin again from time zero
@@ -1142,6 +1276,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stated-differences](stated-differences.md): Differences from Linux that only the manual tells of
 - [static-go-sdk-blamed](static-go-sdk-blamed.md): The Go SDK failed every program that was built without cgo
 - [status-command-taken-for-server](status-command-taken-for-server.md): A status command was taken for the server
+- [status-counts-run-twice](status-counts-run-twice.md): The status counted a run as both running and queued
 - [status-hides-outlived-defect](status-hides-outlived-defect.md): A thread's defect passed if its process later left with 143
 - [status-misses-full-keepers](status-misses-full-keepers.md): The status called a fleet whole whose keepers had no room for an input
 - [status-misses-inodes](status-misses-inodes.md): A shelf with no inodes was called serving
@@ -1186,6 +1321,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [su-shell-drops-request](su-shell-drops-request.md): A server below `su -c` was never told to end
 - [submitter-misses-own-input](submitter-misses-own-input.md): A submitter ended for lack of its own file
 - [subpath-file-is-folder](subpath-file-is-folder.md): Subpath file is folder
+- [subshell-borrows-search](subshell-borrows-search.md): A subshell that had told of a loss borrowed the excuse of its `grep`
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
 - [sweep-overfills-ids](sweep-overfills-ids.md): A sweep kept starting more runs than had process ids
 - [sweep-stopped-exits-1](sweep-stopped-exits-1.md): A sweep whose seeds were only stopped exited with 1
@@ -1202,6 +1338,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [tee-hides-assertion](tee-hides-assertion.md): A pipe into `tee` hid an assertion from a restart policy
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
 - [temporary-name-idles-fleet](temporary-name-idles-fleet.md): A guest's `mkstemp` left every seed waiting
+- [temporary-names-slow-sweep](temporary-names-slow-sweep.md): Temporary names made a sweep cost the square of its seeds
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
 - [terminal-flow](terminal-flow.md): A key undid `tcflow`, and `TIOCNOTTY` left a job stopped
 - [test-commands-escape-memory-limit](test-commands-escape-memory-limit.md): A test command could use any memory
@@ -1220,6 +1357,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [tmpfs-store-dated](tmpfs-store-dated.md): A store on tmpfs dated its file where Linux's doesn't
 - [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): On tmpfs a hole could stay a hole in a very scattered loop
 - [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
+- [too-many-hosts-misadvised](too-many-hosts-misadvised.md): More hosts than any run can have were not refused as bad input
 - [torn-backup-counts](torn-backup-counts.md): `store status` counted the copies on a torn backup
 - [touched-file-stops-sweep](touched-file-stops-sweep.md): A `touch` stopped a sweep, and a deleted file failed its seeds
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
@@ -1234,7 +1372,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [trap-flag-steps-trampoline](trap-flag-steps-trampoline.md): A program's trap flag stepped the way to a trampoline
 - [triggered-pick-never-changes](triggered-pick-never-changes.md): A fault that a line set off always picked one host
 - [tuples-let-killed-test-pass](tuples-let-killed-test-pass.md): Tuples let killed test pass
+- [twin-checks-share-signature](twin-checks-share-signature.md): Two checks shared a signature
 - [two-bugs-one-ending](two-bugs-one-ending.md): A limit: two bugs that leave the very same trace can stand in for each other
+- [two-fleets-one-prefix](two-fleets-one-prefix.md): One fleet's audit deleted another's traces
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
 - [two-retirements-stop-fleet](two-retirements-stop-fleet.md): Two retirements at once left one shelf
 - [two-stalled-workers](two-stalled-workers.md): A job waited for good for two stalled workers
@@ -1291,13 +1431,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [upgrade-misses-last-step](upgrade-misses-last-step.md): An upgrade missed if its last host had nothing to run
 - [upgrade-never-set-up](upgrade-never-set-up.md): After an upgrade, `setup_complete` could not come
 - [upgrade-skips-daemons-ready](upgrade-skips-daemons-ready.md): An upgrade didn't wait for a server that daemonizes
+- [upgrade-starts-empty-folders](upgrade-starts-empty-folders.md): The manual's upgrade started servers on empty folders
 - [upgrade-strikes-in-quiet](upgrade-strikes-in-quiet.md): An upgrade took hosts down in the quiet period
 - [upgraded-hunt-loses-first-run](upgraded-hunt-loses-first-run.md): The first run of a hunt of 0.1.0 was never made again
 - [upgraded-journal-stays-skipped](upgraded-journal-stays-skipped.md): A journal that was skipped during an upgrade stayed missing
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
+- [upnp-description-is-incomplete](upnp-description-is-incomplete.md): The NAT's description of UPnP had no types
 - [user-timeout-cuts-healthy-connection](user-timeout-cuts-healthy-connection.md): TCP_USER_TIMEOUT ended connections that had lost nothing
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
 - [utf16-report-passes](utf16-report-passes.md): A report in UTF-16 was not heard
+- [vanished-series-counts-as-growth](vanished-series-counts-as-growth.md): A series that vanished counted as growth
 - [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
 - [vendor-results-silent](vendor-results-silent.md): `rsqrtps` and `rcpps` gave the vendor's own results
 - [venv-source-taken-for-report](venv-source-taken-for-report.md): Making a virtual environment failed the run
@@ -1307,6 +1450,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
 - [version-omits-translate](version-omits-translate.md): The version left out counted execution
 - [versions-test-commands-unnoticed](versions-test-commands-unnoticed.md): Test commands in a version's image went unnoticed
+- [virtual-address-only-in-subnet](virtual-address-only-in-subnet.md): An added address could be reached only from its own /24
 - [vmsplice-copied](vmsplice-copied.md): `vmsplice` copied, and so hid a buffer that was used again too soon
 - [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
 - [volume-stays-moved](volume-stays-moved.md): After a reboot, a volume was not at its place
@@ -1321,6 +1465,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [walker-hides-unpinned-folder](walker-hides-unpinned-folder.md): Another program's walk passed for a checker's
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
+- [watch-note-exhausts-mappings](watch-note-exhausts-mappings.md): Watching first stores used up a process's real mappings
 - [watchdog-steps-odd-branches](watchdog-steps-odd-branches.md): The watchdog stepped far branches, and instructions that the translator refuses
 - [whiteout-undoes-file](whiteout-undoes-file.md): Whiteout undoes file
 - [whole-list-called-lost](whole-list-called-lost.md): A whole list of files was called lost
@@ -1340,14 +1485,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
 - [worker-misjudges-memory](worker-misjudges-memory.md): Workers kept room only for a sweep's mean run
 - [worker-orders-runs](worker-orders-runs.md): A worker could have seeds run that nobody ordered
+- [worker-room-measured-once](worker-room-measured-once.md): A worker that started beside a large program stayed small
 - [worker-spoils-finished-run](worker-spoils-finished-run.md): A worker's fact made a finished run unfetchable
 - [worker-stands-in-for-daemon](worker-stands-in-for-daemon.md): A worker stood in for the master of a daemon
 - [worker-starts-slowly-behind-a-cut](worker-starts-slowly-behind-a-cut.md): A worker that started while it was cut off from the elected keeper waited 7 s for a job
 - [workers-share-no-ids](workers-share-no-ids.md): Workers on one machine took each other's process ids, and seeds were set aside
 - [working-relay-has-no-result](working-relay-has-no-result.md): A relay that worked between its polls could never pass
+- [wrapped-exception-named-by-catcher](wrapped-exception-named-by-catcher.md): A wrapped error was known by the place that passed it on
 - [wrapped-reports-unheard](wrapped-reports-unheard.md): Reports went unheard for what was around them
 - [wrapped-server-ignores-shutdown](wrapped-server-ignores-shutdown.md): A wrapped server that ignored its shutdown passed
-- [wrapper-drops-status](wrapper-drops-status.md): A script dropped its server's status
+- [wrapper-drops-status](wrapper-drops-status.md): `server; cleanup` passed though the server had failed
 - [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
 - [write-from-beyond-user-space](write-from-beyond-user-space.md): A write to `/dev/null` from beyond user space succeeded
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run

@@ -14,6 +14,7 @@
 //! | 9 | the changes that hosts repeat in a shared volume, and replays that keep an older format's faults |
 //! | 10 | the facts of each end, text of unlisted files and of buffers, the start's date, hard links, branches' random numbers, and a failure's line of source |
 //! | 11 | measures, churn, edges with a bandwidth, tunnels' packets, roaming, test commands, views of shared volumes, and more faults |
+//! | 12 | marks of broadcasts and of output that may be held back, longer reports, and what a fork leaves to each seed |
 
 mod events;
 mod types;

@@ -594,6 +594,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lag-forgotten](lag-forgotten.md): Time lost to slowed polls was forgotten, unless the same process still polled at the end
 - [lag-stays-with-poller](lag-stays-with-poller.md): A poller's lag hid another host's failure
 - [landing-pad-in-doubt](landing-pad-in-doubt.md): Rust's landing pads put pages of ordinary programs in doubt
+- [lapsed-hold-never-returns](lapsed-hold-never-returns.md): A paused submitter lost its hold for good
 - [large-fact-swells-keepers](large-fact-swells-keepers.md): A worker's references to one large fact swelled the keepers
 - [large-fact-unrepairable](large-fact-unrepairable.md): A long list of files could not be repaired
 - [large-facts-multiply](large-facts-multiply.md): References to one large fact multiplied a reader's memory
@@ -1044,6 +1045,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
 - [restarted-relays-restart-run](restarted-relays-restart-run.md): A relay that made a new key after a crash had the run begin again
+- [restore-drops-kept-pattern](restore-drops-kept-pattern.md): A restore dropped a confirmed `--keep`
 - [restore-forgets-moved-copies](restore-forgets-moved-copies.md): A restore of the keepers forgot the copies that had been moved since
 - [restore-outruns-guard](restore-outruns-guard.md): Restoring a snapshot went far beyond the budget
 - [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
@@ -1052,6 +1054,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [results-can-be-forged](results-can-be-forged.md): Whoever may write to a store can forge a result
 - [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
 - [resumed-hunt-skips-seeds](resumed-hunt-skips-seeds.md): A resumed hunt skips the runs that workers were still making
+- [resumed-retention-beats-receipts](resumed-retention-beats-receipts.md): A resumed retention deleted a store before its receipts came
 - [retire-waits-for-dead-twin](retire-waits-for-dead-twin.md): Retiring a dead shelf waited for another dead one
 - [retried-spinner-two-digests](retried-spinner-two-digests.md): A retried spinner had a digest for each number of workers
 - [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
@@ -1210,6 +1213,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [slow-clock-deletes-new-store](slow-clock-deletes-new-store.md): The retention deleted a new store whose submitter's date was behind
 - [slow-disk-copy-hangs](slow-disk-copy-hangs.md): A copy between two slow files never returned
 - [slow-disk-wakes-all](slow-disk-wakes-all.md): Under `slow_disk`, each finished sync woke every waiter
+- [slow-keeper-backdates-store](slow-keeper-backdates-store.md): A keeper's slow date made a new store old
 - [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
 - [slow-msync-copies-whole-file](slow-msync-copies-whole-file.md): A slow `msync` compared the whole file
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)

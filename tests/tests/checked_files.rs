@@ -254,6 +254,7 @@ fn a_checker_in_node_may_have_a_package_beside_it() {
     let bench = Bench::default();
     bench.write("package.json", "{}");
     bench.write("checks/check.js", "process.exit(0)");
-    let scenario = tidelock_tests::alone("true", "") + "checks: [{ run: node checks/check.js }]";
+    let scenario = tidelock_tests::alone("true", "")
+        + "checks: [{ run: [sh, -c, 'node $TIDELOCK_SCENARIO_FOLDER/checks/check.js'] }]";
     bench.run(&scenario, "run", "").expect(0);
 }

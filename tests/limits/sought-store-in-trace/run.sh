@@ -11,7 +11,7 @@ int main(void) {
     // `shim_place` in crates/shim/src/place.rs, and then `HEAP` in crates/protocol/src/layout.rs.
     long *place = (long *)0x6f0000000000;
     while (*place >> 39 != (long)place >> 39 || *place % (2 << 20) || place[1]) place += 512;
-    volatile long *heap = (long *)(*place + (959L << 20));
+    volatile long *heap = (long *)(*place + (1983L << 20));
     close(123456789);
     for (long at = 0; at < 1 << 17; at++)
         if (heap[at] == 123456789) heap[at] = 987654321;

@@ -1328,6 +1328,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [subshell-borrows-search](subshell-borrows-search.md): A subshell that had told of a loss borrowed the excuse of its `grep`
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
 - [sweep-overfills-ids](sweep-overfills-ids.md): A sweep kept starting more runs than had process ids
+- [sweep-spares-too-many](sweep-spares-too-many.md): A sweep left too many hosts unpacked for the process ids
 - [sweep-stopped-exits-1](sweep-stopped-exits-1.md): A sweep whose seeds were only stopped exited with 1
 - [symbol-draws](symbol-draws.md): A symbol drew on the terminal through gdb (K86)
 - [symbol-forges-line](symbol-forges-line.md): A newline in a symbol forged a line of gdb's output
